@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Futures;
 import org.quorate.base.testing.Eventually;
+import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.cli.Federation.Vote;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
@@ -76,6 +77,14 @@ class StandingServiceTest {
     second.cast(0, second.code(0), "no");
 
     all.letSleep();
+    Endpoint sleeping = Endpoints.counter(first.manifest().definition(), 1);
+    try (Network network = HttpNetwork.client(1)) {
+      for (String watched : List.of("/health", "/light", "/light/after/0")) {
+        assertHolds(
+            "is not running",
+            Futures.join(network.send(sleeping, Request.get(watched), LIMIT), LIMIT).text());
+      }
+    }
     first.cast(0, first.code(1), "yes");
     all.stop(NAMES);
     all.start(List.of("North", "West", "East", "Centre"));

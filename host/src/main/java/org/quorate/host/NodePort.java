@@ -28,9 +28,6 @@ final class NodePort implements AutoCloseable {
   static final Response NOT_RUNNING =
       Response.busy(Duration.ofMillis(500), "this vote's node is not running just now");
 
-  /** Machines ask for these all day. */
-  private static final Set<String> WAKE_NOTHING = Set.of(Routes.HEALTH, Light.PATH);
-
   private record Serving(ListenOptions options, Handler handler) {
     /** A request may have been read before the node's own limits were known. */
     CompletableFuture<Response> handle(Request request, boolean isFromNode) {
@@ -81,7 +78,10 @@ final class NodePort implements AutoCloseable {
     }
     Pin caller = request.caller().pin();
     boolean isFromNode = caller != null && nodes.contains(caller);
-    boolean wakes = !isFromNode && !WAKE_NOTHING.contains(request.path());
+    // Machines ask for these all day.
+    boolean isWatching =
+        request.path().equals(Routes.HEALTH) || request.path().startsWith(Light.PATH);
+    boolean wakes = !isFromNode && !isWatching;
     if (wakes) {
       demand.run();
     }

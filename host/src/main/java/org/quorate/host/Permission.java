@@ -14,6 +14,8 @@ import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.Organiser;
 import org.quorate.election.standing.VoteRequest;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Term;
 import org.quorate.tlog.Sha256;
 
 /**
@@ -94,10 +96,25 @@ public record Permission(
     if (threshold < rule.get().leastThreshold()) {
       return Optional.of("its rule needs a threshold of " + rule.get().leastThreshold());
     }
+    if (showsSmallGroups(request.sketch())) {
+      return Optional.of("a rule needs the usual minimum_turnout and minimum_group, or more");
+    }
     int needed = NewThreshold.replicasNeeded(threshold);
     return request.replicas().size() < needed
         ? Optional.of("a rule needs " + needed + " replicas for this threshold")
         : Optional.empty();
+  }
+
+  /** The totals of a few ballots show how those members voted. */
+  private static boolean showsSmallGroups(Definition sketch) {
+    return (sketch.officerKey() != null
+            && sketch.minimumTurnout() < Definition.defaultMinimumTurnout(sketch.members()))
+        || sketch
+            .terms()
+            .get(Term.SECTIONS)
+            .filter(it -> it.minimum() < Sections.DEFAULT_MINIMUM)
+            .isPresent()
+        || sketch.paperVoting().filter(it -> it.minimum() < Sections.DEFAULT_MINIMUM).isPresent();
   }
 
   byte[] encode() {

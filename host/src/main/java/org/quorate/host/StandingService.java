@@ -20,6 +20,7 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.Require;
 import org.quorate.election.standing.OrganiserCall;
 import org.quorate.election.standing.VoteRequest;
+import org.quorate.net.Door;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.OperatorPort;
@@ -99,12 +100,13 @@ public final class StandingService implements AutoCloseable {
             LOG.debug("a task came after the host had closed");
           }
         };
+    HttpNetwork network = HttpNetwork.node(folder.tls, settings.threads());
     premises =
         new Premises(
             folder,
             settings,
-            HttpNetwork.node(folder.tls, settings.threads()),
-            new SharedPort(routes),
+            network,
+            new SharedPort(routes, Door.plain(settings.threads(), network::after)),
             unlessClosed);
     report = new HostReport(premises, votes, damaged);
     routes
@@ -138,7 +140,9 @@ public final class StandingService implements AutoCloseable {
                 settings.certificate())
             .withFilters(settings.filters());
     String listen = settings.listen();
-    premises.network().listen(listen == null ? options : options.boundTo(listen), premises.port());
+    premises
+        .port()
+        .listenOn(premises.network(), listen == null ? options : options.boundTo(listen));
     if (settings.operatorPort() != null) {
       operatorPort = new OperatorPort(premises.network(), settings.operatorPort());
       operatorPort.observe(options, report.forOperator());

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.function.Executable;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.AuthorityKeyring;
@@ -61,6 +62,11 @@ final class Asked {
   }
 
   static Definition sketch(int authorities, int replicas) {
+    return sketch(authorities, replicas, null);
+  }
+
+  @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
+  static Definition sketch(int authorities, int replicas, byte @Nullable [] officer) {
     Terms terms = Terms.NONE.with(Term.MINIMUM_TURNOUT, 1);
     List<String> questions = List.of("Agreed?");
     return new Definition(
@@ -74,7 +80,7 @@ final class Asked {
         "UTC",
         Duration.ZERO,
         Entropy.bytes(32),
-        null,
+        officer,
         Stream.generate(
                 () ->
                     AuthorityKeyring.generate()

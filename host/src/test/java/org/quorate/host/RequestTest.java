@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.Card;
+import org.quorate.election.OfficerKeyring;
 import org.quorate.election.standing.Acceptance;
 import org.quorate.election.standing.HostAnswer;
 import org.quorate.election.standing.Organisation;
@@ -122,6 +123,20 @@ class RequestTest {
 
     Permission five = rule(Permission.Rule.among(self, all.lines(1, 2, 3, 4)));
     assertEquals(Optional.of("its rule needs a threshold of 3"), five.objection(all.usual(), self));
+  }
+
+  @Test
+  void aRuleDoesNotAgreeToAnEarlyCloseAfterFewBallots() {
+    Permission permission = rule(new Permission.Rule(all.lines(1, 2, 3), 2));
+    Definition closable = Asked.sketch(3, 4, OfficerKeyring.generate().card().asOfficerKey());
+    for (int least = 1; least <= 5; least++) {
+      VoteRequest request =
+          all.request(
+              all.lines(0, 1, 2),
+              all.lines(0, 1, 2, 3),
+              closable.with(Term.MINIMUM_TURNOUT, least));
+      assertEquals(least < 3, permission.objection(request, self).isPresent());
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Tasks;
 import org.quorate.base.TokenBucket;
 import org.quorate.net.admission.Seats;
@@ -124,6 +125,11 @@ public final class Door {
   private boolean looking;
   private long keptWaiting;
 
+  /** The door of a {@link SharedPort}, which this one's members pass first. */
+  private volatile @Nullable Door outer;
+
+  private long keptOutsideBefore;
+
   Door(Seats seats, int cores, LongSupplier millis, BiConsumer<Duration, Runnable> timer) {
     this.millis = millis;
     this.timer = timer;
@@ -230,6 +236,20 @@ public final class Door {
   /** A caller from this source has proved that she is a member. */
   public synchronized void trust(long source) {
     members.trust(source, millis.getAsLong());
+    Door first = outer;
+    if (first != null) {
+      first.trust(source);
+    }
+  }
+
+  /**
+   * From now on a wait at that door counts as a wait at this one, and this one's members earn
+   * credit there too. So a member whom another vote's crowd has delayed keeps her right to the
+   * grace period.
+   */
+  synchronized void standBehind(Door first) {
+    keptOutsideBefore = first.state().keptWaiting();
+    outer = first;
   }
 
   /**
@@ -249,13 +269,16 @@ public final class Door {
 
   public synchronized State state() {
     long now = millis.getAsLong();
+    Door first = outer;
+    State outside = first == null ? null : first.state();
     return new State(
         members.trustedSize(),
         members.size() - members.trustedSize(),
         // Nobody knows how many wait in the kernel behind a full line.
-        hasRoom() ? members.waitMs(now) : WaitingLine.LONGEST,
+        (hasRoom() ? members.waitMs(now) : WaitingLine.LONGEST)
+            + (outside == null ? 0 : outside.waitMs()),
         members.longestWait(now),
-        keptWaiting,
+        keptWaiting + (outside == null ? 0 : outside.keptWaiting() - keptOutsideBefore),
         members.seats.count(now),
         members.seats.taken(now),
         members.seats.heldByPosts(now),

@@ -23,10 +23,16 @@ public final class SharedPort implements Handler {
 
   private final Map<String, Guest> guests = new ConcurrentHashMap<>();
   private final Handler own;
+  private final Door door;
 
-  /** Give it to {@link HttpNetwork#listen} as it is, with nothing wrapped around it. */
-  public SharedPort(Handler own) {
+  /** Every caller waits at this door for a handshake, whichever guest she wants. */
+  public SharedPort(Handler own, Door door) {
     this.own = own;
+    this.door = door;
+  }
+
+  public Listener listenOn(HttpNetwork network, ListenOptions options) {
+    return network.listen(options.behind(door), this);
   }
 
   /** One node's place at the port. */
@@ -52,6 +58,9 @@ public final class SharedPort implements Handler {
           now.identity().pin().equals(options.identity().pin())
               && Objects.equals(now.peers(), options.peers()),
           "the keys of " + now.address() + " are not those of its vote");
+      if (now.door() != null) {
+        now.door().standBehind(door);
+      }
       options = now;
     }
 
@@ -96,7 +105,7 @@ public final class SharedPort implements Handler {
     }
   }
 
-  /** The options' address gives the label. Their door and certificate are not used. */
+  /** The options' address gives the label. Their certificate is not used. */
   public Guest add(ListenOptions options, Handler handler) {
     String label = Addresses.parse(options.address()).label();
     Guest guest = new Guest(label, options, handler);

@@ -2,6 +2,7 @@ package org.quorate.net;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -20,9 +21,10 @@ class SharedPortTest {
   private final TlsIdentity peerOfOne = TlsIdentity.generate();
   private final HttpNetwork network = HttpNetwork.node(host, 1);
   private final HttpNetwork stranger = HttpNetwork.client(1);
-  private final SharedPort port = new SharedPort(saying("host"));
+  private final Door door = Door.plain(1, network::after);
+  private final SharedPort port = new SharedPort(saying("host"), door);
   private final String address =
-      "127.0.0.1:" + network.listen(ListenOptions.open("127.0.0.1:0", host, 1024), port).port();
+      "127.0.0.1:" + port.listenOn(network, ListenOptions.open("127.0.0.1:0", host, 1024)).port();
   private final List<SharedPort.Guest> guests =
       List.of(
           port.add(ListenOptions.open(at("1"), one, 16), saying("one")),
@@ -85,6 +87,26 @@ class SharedPortTest {
         assertEquals(404, get(peer, address, host, path).status(), path);
       }
     }
+  }
+
+  @Test
+  void aWaitAtThePortCountsAtAGuestsOwnDoor() {
+    Door own = Door.plain(1, network::after);
+    guests.getFirst().update(ListenOptions.open(at("1"), one, 16).behind(own));
+    assertEquals(0, own.state().keptWaiting());
+    Door.Turn neverEnds =
+        new Door.Turn() {
+          @Override
+          public void take(Door.Pass pass) {}
+
+          @Override
+          public void refuse() {}
+        };
+    for (int source = 0; source < 200; source++) {
+      door.join(Entrance.MEMBER, source, neverEnds);
+    }
+    assertTrue(own.state().keptWaiting() > 0);
+    assertEquals(door.state().keptWaiting(), own.state().keptWaiting());
   }
 
   @Test

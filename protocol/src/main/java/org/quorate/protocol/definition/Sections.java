@@ -28,6 +28,8 @@ public record Sections(
     List<Section> sections,
     List<Band> bands,
     long quorumByWeight) {
+  /** Unless the organiser says otherwise, no figures are shown for fewer ballots than this. */
+  public static final int DEFAULT_MINIMUM = 10;
 
   /** The name of the only section, where the organiser has named none. */
   public static final String EVERYONE = "All members";

@@ -20,8 +20,6 @@ import org.quorate.protocol.definition.Sections.Band;
 /** The election file's [[section]] tables: who answers which questions, and with what weight. */
 final class SectionTables {
   /** In a smaller group, a unanimous answer is likely enough to give each ballot away. */
-  private static final int DEFAULT_MINIMUM = 10;
-
   private static final Set<String> SECTION =
       Set.of("name", "members", "weights", "spare_codes", "public", "public_weights");
 
@@ -56,7 +54,7 @@ final class SectionTables {
   }
 
   static int minimumGroup(TomlTable top) {
-    int minimum = top.number("minimum_group", DEFAULT_MINIMUM);
+    int minimum = top.number("minimum_group", Sections.DEFAULT_MINIMUM);
     if (minimum < 1) {
       throw top.wrong("minimum_group", "must be 1 or more.");
     }

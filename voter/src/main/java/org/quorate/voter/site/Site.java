@@ -144,6 +144,7 @@ public final class Site {
     }
     manifest.definition().authorities().stream()
         .flatMap(authority -> authority.servers().stream())
+        .map(BrowserAddress::origin)
         .filter(address -> !NUMBERED_ADDRESS.matcher(address).matches())
         .forEach(address -> origins.add(" https://" + Entrance.CAST_PREFIX + address));
     List<SiteLanguage> languages =
