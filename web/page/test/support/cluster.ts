@@ -1,7 +1,6 @@
 // A real election as it is deployed: a process per node with a certificate for browsers, and the
 // pages from `quorate site` on a plain static server of another origin.
 import type { ChildProcess } from "node:child_process";
-import { createHash, X509Certificate } from "node:crypto";
 import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import type { IncomingMessage } from "node:http";
 import { get } from "node:https";
@@ -12,17 +11,9 @@ import { bundleInto } from "../../bundle.ts";
 import { at, times } from "../../src/protocol/bytes.ts";
 import { type Light, readLightFile } from "../../src/protocol/lights/light.ts";
 import { readManifest } from "../../src/protocol/manifest.ts";
+import { makeCertificate } from "./certificate.ts";
 import { Doorman } from "./doorman.ts";
-import {
-  eventually,
-  freeAddresses,
-  java,
-  quorate,
-  ROOT,
-  run,
-  startQuorate,
-  stop,
-} from "./programs.ts";
+import { eventually, freeAddresses, java, quorate, ROOT, startQuorate, stop } from "./programs.ts";
 import { serve } from "./static-site.ts";
 
 export interface Plan {
@@ -114,14 +105,7 @@ export class Cluster {
     [this.id = "", ...this.codes] = printed.trim().split("\n");
 
     const names = plan.hasDoorman ? ",DNS:localhost,DNS:cast.localhost" : "";
-    await run("openssl", [
-      ..."req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2".split(" "),
-      ...["-subj", "/CN=127.0.0.1", "-addext", `subjectAltName=IP:127.0.0.1${names}`],
-      ...["-keyout", this.path("key.pem"), "-out", this.path("cert.pem")],
-    ]);
-    const key = new X509Certificate(readFileSync(this.path("cert.pem"))).publicKey;
-    const spki = key.export({ type: "spki", format: "der" });
-    this.certificateHash = createHash("sha256").update(spki).digest("base64");
+    this.certificateHash = await makeCertificate(this.folder, `IP:127.0.0.1${names}`);
 
     await quorate("site", "--election", this.election, "--out", this.path("site"));
     await bundleInto(this.path("site"));

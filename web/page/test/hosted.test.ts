@@ -1,0 +1,97 @@
+// A vote on standing services, whose nodes a browser tells apart by their paths.
+import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { bundleInto } from "../bundle.ts";
+import { at } from "../src/protocol/bytes.ts";
+import { answer, cast, launch, newDevice } from "./support/browser.ts";
+import { makeCertificate } from "./support/certificate.ts";
+import { eventually, freeAddresses, quorate, startQuorate, stop } from "./support/programs.ts";
+import { serve } from "./support/static-site.ts";
+
+const inMinutes = (minutes: number) =>
+  new Date(Date.now() + minutes * 60_000).toISOString().slice(0, 16).replace("T", " ");
+
+test("her link wakes a sleeping vote, and she gets her receipt", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "quorate-hosted-"));
+  const path = (name: string) => join(folder, name);
+  const addresses = (await freeAddresses(4)).map((it) => it.replace("127.0.0.1", "localhost"));
+  const trusted = await makeCertificate(folder, "DNS:localhost,DNS:cast.localhost");
+  const organiser = await quorate("election", "organiser", path("key"), "--name", "Kestrel");
+  const lines = await Promise.all(
+    addresses.map(async (address, i) => {
+      const said = await quorate(
+        ...["host", "init", "--data", path(`h${i}`), "--name", `Host ${i}`, "--address", address],
+      );
+      return said.trim();
+    }),
+  );
+  writeFileSync(path("partners"), lines.join("\n"));
+  await Promise.all(
+    lines.map((_, i) =>
+      quorate(
+        ...["host", "allow", organiser, "--data", path(`h${i}`)],
+        ...["--partners", path("partners"), "--least-threshold", "2"],
+      ),
+    ),
+  );
+  const startHosts = () =>
+    lines.map((_, i) =>
+      startQuorate(
+        [
+          ...["host", "run", "--data", path(`h${i}`), "--threads", "1"],
+          ...["--certificate", path("cert.pem"), "--certificate-key", path("key.pem")],
+        ],
+        "ignore",
+      ),
+    );
+  let hosts = startHosts();
+  t.after(async () => {
+    await Promise.all(hosts.map((host) => stop(host)));
+    rmSync(folder, { recursive: true });
+  });
+
+  const tables = (role: string, some: string[]) =>
+    some.map((line) => `[[${role}]]\nhost = "${line}"\n`).join("");
+  writeFileSync(path("members.csv"), "id,name\n1,Al\n2,Bo\n");
+  writeFileSync(
+    path("election.toml"),
+    `version = 1\ntitle = "Hosted"\nquestions = ["Agreed?"]\nmembers = 2\ntime_zone = "UTC"
+opens = "${inMinutes(-1)}"\ncloses = "${inMinutes(60)}"
+${tables("authority", lines.slice(0, 3))}${tables("replica", lines)}`,
+  );
+  const election = ["--election", path("election")];
+  const registrar = [...election, "--secret", path("secret")];
+  await quorate(
+    ...["election", "ask", path("election.toml"), "--key", path("key"), ...registrar],
+    ...["--members", path("members.csv")],
+  );
+  await quorate("site", ...election, "--out", path("site"));
+  await bundleInto(path("site"));
+  assert.ok(
+    readFileSync(path("site/index.html"), "utf8").includes(` https://cast.${at(addresses, 0)} `),
+    "the page may not use the name for Cast",
+  );
+  const site = await serve(path("site"), new Map());
+  t.after(() => site.close());
+  await quorate(
+    ...["roll", "issue", path("members.csv"), ...registrar],
+    ...["--site", site.address, "--out", path("codes.csv")],
+  );
+
+  // After a restart every vote is asleep.
+  await Promise.all(hosts.map((host) => stop(host)));
+  hosts = startHosts();
+  for (const i of lines.keys()) {
+    await eventually(`host ${i}`, () => quorate("host", "status", "--data", path(`h${i}`)));
+  }
+  const browser = await launch(trusted);
+  t.after(() => browser.close());
+  const page = await newDevice(browser);
+  await page.goto(at(/http:[^"\s]+/.exec(readFileSync(path("codes.csv"), "utf8")) ?? [], 0));
+  await answer(page, () => true);
+  t.diagnostic(`cast in ${await cast(page)} ms`);
+  assert.equal(await page.getByRole("definition").first().textContent(), "1");
+});
