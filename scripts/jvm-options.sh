@@ -7,6 +7,9 @@ readonly JAVA_ALWAYS=(-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -XX:+UseCompa
 readonly JAVA_EARLY_KERNELS=(-XX:CompileCommand=quiet
   '-XX:CompileCommand=CompileThresholdScaling,org.quorate.group.Vector*::*,0.02')
 
+# What in JAVA_OPTS replaces the launcher's choice.
+readonly OWN_COLLECTOR='-XX:\+Use[A-Za-z0-9]+GC' OWN_HEAP='-Xm[xsn]|RAM|HeapSize'
+
 machine_cores() {
   nproc || getconf _NPROCESSORS_ONLN || echo 4
 } 2>/dev/null
@@ -27,6 +30,24 @@ machine_mib() {
   done
   echo "$mib"
 } 2>/dev/null
+
+# For choose_jvm_options: sets its $collector and $heap, from its $cores, $mib and $nodes.
+choose_plain_collector() {
+  # Nearly all of a node's objects die young, so it pauses for tens of milliseconds.
+  ((cores > 2)) && collector=(-XX:+UseParallelGC) || collector=(-XX:+UseSerialGC)
+  # What survives once is a connection, a session or an index, and would only be copied again and again.
+  collector+=(-XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1)
+  local young=$((cores > 4 ? 768 : 192 * cores))
+  heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
+  # Touching new pages was two fifths of a busy server's pauses. Doing it at the start takes the
+  # memory at once, so it is off unless QUORATE_NODES says that few nodes share the machine.
+  # See journal/arithmetic-near-its-floor.md.
+  [[ -z ${QUORATE_NODES:-} ]] || ((nodes > 4)) || heap+=(-XX:+AlwaysPreTouch)
+  if [[ -r /sys/kernel/mm/transparent_hugepage/enabled &&
+    $(</sys/kernel/mm/transparent_hugepage/enabled) == *'[madvise]'* ]]; then
+    jvm_options+=(-XX:+UseTransparentHugePages)
+  fi
+}
 
 # Fills $jvm_options for a process of the kind $1, followed by the options in JAVA_OPTS.
 #   node    runs for days. QUORATE_NODES of them share the machine.
@@ -51,30 +72,24 @@ choose_jvm_options() {
         cores=$((2 * cores < nodes ? 1 : 2 * cores / nodes))
         jvm_options+=("-XX:ActiveProcessorCount=$cores")
       fi
-      # Nearly all of a node's objects die young, so a plain collector pauses briefly.
-      ((cores > 2)) && collector=(-XX:+UseParallelGC) || collector=(-XX:+UseSerialGC)
-      # What survives once is a connection, a session or an index, and would only be copied again and again.
-      collector+=(-XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1)
       # The other half of the memory is for the page cache and for network buffers.
       mib=$(($(machine_mib) / 2 / nodes))
       mib=$((mib < 384 ? 384 : mib > 8192 ? 8192 : mib))
-      local young=$((cores > 4 ? 768 : 192 * cores))
-      heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
-      # Touching new pages was two fifths of a busy server's pauses. Doing it at the start takes the
-      # memory at once, so it is off unless QUORATE_NODES says that few nodes share the machine.
-      # See journal/arithmetic-near-its-floor.md.
-      [[ -z ${QUORATE_NODES:-} ]] || ((nodes > 4)) || heap+=(-XX:+AlwaysPreTouch)
+      if ((nodes == 1 && cores > 2 && mib >= 2048)) && ! [[ ${JAVA_OPTS:-} =~ $OWN_COLLECTOR|$OWN_HEAP ]]; then
+        # It pauses for under a millisecond. It needs a core to run beside the node, and a busy node
+        # then fills its whole heap. Its first heap is small, since it clears that before it starts.
+        # See journal/collectors.md.
+        collector=(-XX:+UseZGC) heap=("-Xmx${mib}m" -Xms128m)
+      else
+        choose_plain_collector
+      fi
       jvm_options+=(-XX:MetaspaceSize=128m)
       # A node compiles while it serves. Inlining less saves a third of that, for 1% of warm speed.
       jvm_options+=(-XX:InlineSmallCode=1000)
-      if [[ -r /sys/kernel/mm/transparent_hugepage/enabled &&
-        $(</sys/kernel/mm/transparent_hugepage/enabled) == *'[madvise]'* ]]; then
-        jvm_options+=(-XX:+UseTransparentHugePages)
-      fi
       ;;
   esac
   # The JVM refuses two collectors, and sizes that do not fit together.
-  [[ ${JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]] || jvm_options+=("${collector[@]}")
-  [[ ${JAVA_OPTS:-} =~ -Xm[xsn]|RAM|HeapSize ]] || jvm_options+=(${heap[@]+"${heap[@]}"})
+  [[ ${JAVA_OPTS:-} =~ $OWN_COLLECTOR ]] || jvm_options+=("${collector[@]}")
+  [[ ${JAVA_OPTS:-} =~ $OWN_HEAP ]] || jvm_options+=(${heap[@]+"${heap[@]}"})
   jvm_options+=(${own[@]+"${own[@]}"})
 }

@@ -154,6 +154,11 @@ class QuickStartTest {
     Files.createFile(release.resolve("lib/cache"));
     long alone = heapMib(options(NODE));
     assertTrue(alone >= 384 && alone <= 8192, alone + " MiB");
+    boolean hasRoom = alone >= 2048 && Runtime.getRuntime().availableProcessors() > 2;
+    assertEquals(hasRoom, options(NODE).contains("-XX:+UseZGC"));
+    environment.put("JAVA_OPTS", "-Xmx1g");
+    assertFalse(options(NODE).contains("-XX:+UseZGC"), "its heap may be too small");
+    environment.remove("JAVA_OPTS");
     environment.put("QUORATE_NODES", "9000");
     assertTrue(
         options(NODE)

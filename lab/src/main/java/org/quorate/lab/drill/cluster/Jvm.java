@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.cluster;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -15,10 +16,14 @@ public record Jvm(List<String> options) {
   private static final Pattern INHERITED =
       Pattern.compile("-XX:.?\\w*Shared\\w*(=.*)?|-Xlog:\\S*cds.*");
 
+  /** With ZGC a node needs an archive of its own, whose option then overrides the inherited one. */
   private static final String ASK =
       """
       source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options node &&
-        printf '%s\\n' "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${jvm_options[@]}"
+        if [[ ${jvm_options[*]} == *UseZGC* ]]; then
+          lib=${1%/*} && source "$0/scripts/quick-start.sh" && use_quick_start foreground
+        fi &&
+        printf '%s\\n' "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${quick_start[@]}" "${jvm_options[@]}"
       """;
 
   /** For each of this many nodes. QUORATE_NODE_OPTS adds options, such as a profiler. */
@@ -39,7 +44,9 @@ public record Jvm(List<String> options) {
 
   private static Jvm ask(int processes, Cores cores, String more) throws IOException {
     String home = System.getProperty("quorate.home", ".");
-    ProcessBuilder shell = new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home)));
+    String firstJar = System.getProperty("java.class.path").split(File.pathSeparator, -1)[0];
+    ProcessBuilder shell = new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, firstJar)));
+    shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
     shell.environment().put("QUORATE_NODES", Integer.toString(processes));
     shell.environment().put("JAVA_OPTS", more);
     Process asked = shell.redirectErrorStream(true).start();
