@@ -16,7 +16,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [ballot-protocol](ballot-protocol.md) | How a ballot is shared, proven and sealed, and the pitfalls that became tests |
 | [ballot-version-3](ballot-version-3.md) | Escrow slots, hidden parts and the veil: how they were built, what they cost, and the faults that the tests were seen to catch |
 | [review-of-version-3](review-of-version-3.md) | What a second model read and tried in version 3, and what it found |
-| [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability, and is not built |
+| [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability |
+| [cheaper-sealing](cheaper-sealing.md) | Hidden seeds, halves and kits, and what is left of a server's CPU |
 | [finding-the-counts](finding-the-counts.md) | Two searches for the counts in a point, and why nobody waits for a table |
 | [no-new-old-ballots](no-new-old-ballots.md) | Why versions 1 and 2 are only counted, and how their verifier is tested with no prover |
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
@@ -142,6 +143,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [measured-health](measured-health.md) | Typed faults, and a probe that measures whether members can vote |
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
 | [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
+| [collectors](collectors.md) | Why a node that has its machine gets ZGC |
 | [package-and-proxies](package-and-proxies.md) | The Debian package, proxies and private metrics |
 | [operators-leads](operators-leads.md) | How testers' leads on the close and the operators' commands ended |
 

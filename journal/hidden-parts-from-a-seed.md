@@ -1,6 +1,6 @@
 # Hidden parts from a seed
 
-Model-reviewed, on paper. Nothing here was built or timed.
+Model-reviewed, on paper. [Another form](cheaper-sealing.md#hidden-seeds) was built later, since this one overlooks helpers.
 
 ## The problem
 

@@ -1,8 +1,8 @@
 import { at } from "../bytes.ts";
 import { type Light, waitOf } from "./light.ts";
 
-/** A wait is far longer than another when it is over twice that, and this many milliseconds more. */
-export const SLACK = 1000;
+/** A proven wait of more milliseconds is a backlog. */
+const BACKLOG = 1000;
 
 type Figure = (light: Light) => number;
 
@@ -23,6 +23,8 @@ export class ChosenLights {
   constructor(
     readonly lights: readonly Light[],
     private readonly threshold: number,
+    /** A wait is far longer than another when it is over twice that, and this much more. */
+    private readonly slack: number,
   ) {
     this.provenWait = this.proven(waitOf);
     const named = lights
@@ -32,7 +34,7 @@ export class ChosenLights {
     // If all who have a light are named, the names tell her nothing.
     const allNamed = waits.length === 0;
     // In a backlog every sealer is needed, so then none that has a light is out.
-    this.out = allNamed ? [] : named.filter((j) => this.provenWait <= SLACK || !this.of(j));
+    this.out = allNamed ? [] : named.filter((j) => this.provenWait <= BACKLOG || !this.of(j));
     this.fairWait = allNamed ? this.provenWait : Math.max(Math.min(...waits), this.provenWait);
   }
 
@@ -46,7 +48,7 @@ export class ChosenLights {
 
   isUsable(authority: number): boolean {
     const light = this.of(authority);
-    return !this.isOut(authority) && (!light || waitOf(light) <= 2 * this.fairWait + SLACK);
+    return !this.isOut(authority) && (!light || waitOf(light) <= 2 * this.fairWait + this.slack);
   }
 
   /** Whether it holds for t of them. */

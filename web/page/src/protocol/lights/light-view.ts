@@ -1,6 +1,6 @@
 // The twin of Java's LightView. test/lights.test.ts holds the two to the same answers.
 import { at } from "../bytes.ts";
-import { ChosenLights, proven, SLACK } from "./chosen-lights.ts";
+import { ChosenLights, proven } from "./chosen-lights.ts";
 import { calls, indexAt, type Light, type LightFile, waitOf } from "./light.ts";
 
 /** A light is live while its time is within this many milliseconds of the proven time. */
@@ -8,6 +8,8 @@ const LIFE = 8000;
 
 /** The digits of her place below one part in this many are a second draw. */
 const FINE = 1 << 16;
+
+const [LEAST_SLACK, MOST_SLACK] = [100, 500];
 
 /**
  * What one member concludes from the lights. Each `now` and `since` is by a clock of hers that never
@@ -165,7 +167,9 @@ export class LightView {
   }
 
   private ifEnough(lights: Light[]): ChosenLights | undefined {
-    return lights.length < this.threshold ? undefined : new ChosenLights(lights, this.threshold);
+    return lights.length < this.threshold
+      ? undefined
+      : new ChosenLights(lights, this.threshold, this.slack);
   }
 
   /**
@@ -173,7 +177,7 @@ export class LightView {
    * draws among the rest. Were she to take the shortest, so would all who read that file.
    */
   private choose(siblings: Light[]): Light {
-    const longest = (1 + this.tolerance) * Math.min(...siblings.map(waitOf)) + SLACK;
+    const longest = (1 + this.tolerance) * Math.min(...siblings.map(waitOf)) + this.slack;
     const good = siblings.filter((light) => waitOf(light) <= longest);
     const numbers = this.servers(at(siblings, 0).authority);
     const own = good.find(({ server }) => server === this.own(numbers));
@@ -183,6 +187,11 @@ export class LightView {
   /** Her second draw, from 0 up to 1. */
   private get tolerance(): number {
     return (this.place * FINE) % 1;
+  }
+
+  /** The extra wait that she puts up with, so that a slow server loses its members by degrees. */
+  private get slack(): number {
+    return LEAST_SLACK + Math.trunc(this.tolerance * (MOST_SLACK - LEAST_SLACK));
   }
 
   private own(numbers: number[]): number {

@@ -8,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One light of each of at least t authorities, and what follows from them together. */
 final class ChosenLights {
-  /** A wait is far longer than another when it is over twice that, and this much more. */
-  static final int SLACK = 1_000;
+  /** A proven wait of more is a backlog. */
+  private static final int BACKLOG = 1_000;
 
   final List<Light> lights;
   final int provenWait;
 
   private final int threshold;
+  private final int slack;
 
   /** A bit for each authority that is out. */
   private final long out;
@@ -22,7 +23,9 @@ final class ChosenLights {
   /** The wait against which others are far longer. Some authority that is not out has no more. */
   private final int fairWait;
 
-  ChosenLights(List<Light> lights, int threshold) {
+  /** A wait is far longer than another when it is over twice that, and {@code slack} more. */
+  ChosenLights(List<Light> lights, int threshold, int slack) {
+    this.slack = slack;
     this.lights = lights;
     this.threshold = threshold;
     provenWait = (int) proven(lights, threshold, Light::waitMs);
@@ -35,7 +38,7 @@ final class ChosenLights {
     }
     // If all who have a light are named, the names tell her nothing.
     boolean allNamed = shortest == Integer.MAX_VALUE;
-    out = allNamed ? 0 : provenWait > SLACK ? named & ~lit : named;
+    out = allNamed ? 0 : provenWait > BACKLOG ? named & ~lit : named;
     fairWait = allNamed ? provenWait : Math.max(shortest, provenWait);
   }
 
@@ -88,8 +91,8 @@ final class ChosenLights {
     return figures[figures.length - threshold];
   }
 
-  private static boolean isFarLonger(int wait, int other) {
-    return wait > 2 * other + SLACK;
+  private boolean isFarLonger(int wait, int other) {
+    return wait > 2 * other + slack;
   }
 
   private static boolean has(long set, int authority) {

@@ -27,6 +27,9 @@ public final class LightView {
   /** A light is live while its time is within this many ms of the proven time. */
   public static final int LIFE = 8_000;
 
+  private static final int LEAST_SLACK = 100;
+  private static final int MOST_SLACK = 500;
+
   private static final long NONE = Long.MIN_VALUE;
 
   /** The digits of her place below one part in this many are a second draw. */
@@ -199,7 +202,7 @@ public final class LightView {
   }
 
   private @Nullable ChosenLights ifEnough(List<Light> lights) {
-    return lights.size() < threshold ? null : new ChosenLights(lights, threshold);
+    return lights.size() < threshold ? null : new ChosenLights(lights, threshold, slack());
   }
 
   /**
@@ -217,7 +220,7 @@ public final class LightView {
     List<Integer> numbers = servers.apply(siblings.getFirst().authority());
     List<Light> good = new ArrayList<>();
     for (Light light : siblings) {
-      if (light.waitMs() <= (1 + tolerance()) * shortest + ChosenLights.SLACK) {
+      if (light.waitMs() <= (1 + tolerance()) * shortest + slack()) {
         if (light.server() == own(numbers)) {
           return light;
         }
@@ -225,6 +228,14 @@ public final class LightView {
       }
     }
     return good.get(LightParts.index(place * numbers.size() % 1, good.size()));
+  }
+
+  /**
+   * The extra wait that she puts up with. Members differ in it, so a cold or slow server loses them
+   * by degrees as its line grows, and keeps the share that it can serve.
+   */
+  private int slack() {
+    return LEAST_SLACK + (int) (tolerance() * (MOST_SLACK - LEAST_SLACK));
   }
 
   /** Her second draw, from 0 up to 1. */

@@ -45,7 +45,8 @@ public record Jvm(List<String> options) {
   private static Jvm ask(int processes, Cores cores, String more) throws IOException {
     String home = System.getProperty("quorate.home", ".");
     String firstJar = System.getProperty("java.class.path").split(File.pathSeparator, -1)[0];
-    ProcessBuilder shell = new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, firstJar)));
+    ProcessBuilder shell =
+        new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, firstJar)));
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
     shell.environment().put("QUORATE_NODES", Integer.toString(processes));
     shell.environment().put("JAVA_OPTS", more);
