@@ -101,6 +101,7 @@ class QuickStartTest {
   @Test
   void anotherJdkJarOrHeapGetsItsOwnArchive() throws Exception {
     Path first = archiveOf(start(DRILL)).orElseThrow();
+    environment.put("QUORATE_NODES", "2"); // A node that is alone may get ZGC, with another layout.
     environment.put("JAVA_OPTS", "-Dunrelated=1");
     assertEquals(first, archiveOf(start(NODE)).orElseThrow());
 
