@@ -9,7 +9,7 @@ Counters took 700 µs of the board's 2,870 (`BoardBenchmark` with real counting,
 
 It applies where the definition makes an authority and a replica one organisation. That replica is an *own replica*. Below, t is the threshold.
 
-1. An origin asks own replicas to verify before the others, while half again as many as it needs are quick: six of them.
+1. An origin asks own replicas to verify before the others, while half again as many as it needs keep up: six of them.
 2. A sequencer that has **itself checked the signatures** of a certificate with verified acks from t own replicas calls that batch *vouched for*. It says so in its feed, and never stores that.
 3. A worker's `/verified` lists those ballots beside the ones that it verified. The counter's rule is as before: it skips a proof only if its own replica, on a pinned link, names that ballot's leaf hash.
 4. While the log is quiet, a counter verifies every ballot again from its saved mark, and halts on an invalid one. Its opening does not wait for that.
@@ -60,6 +60,68 @@ An audit skips nothing. An authority with no own replica skips nothing either.
 | Counters check only her signature | An escrow slot could copy another's ciphertext |
 | The flag from the committed certificate, as in the prototype | A sequencer that lags commits blocks whose acks it never checked. That is safe only if every quorum holds t own replicas |
 | Always prefer own replicas, as 0.3.0 did | With three down, the four that are left verified every ballot, on the path of every receipt |
-| **Prefer them while six are quick** | Chosen. In an outage the work is spread as before, and counters verify what they must |
+| Prefer them while six are *quick* | It gained nothing on a busy board: see below |
+| **Prefer them while six keep up** | Chosen. In an outage the work is spread as before, and counters verify what they must |
 
 The prototype took counters from 629 to 765 µs a ballot to 207 to 294, and the whole board from 2,870 to 2,400, on the rig above.
+
+## The first build gained nothing at the peak
+
+On 128 older cores at 9,000 a second, calm counters still took 949 µs a ballot. By one counter's profile it skipped about 70% of the proofs on the ramp, and 20% at the peak.
+
+**Wrong guess.** We took *quick* for the usual state of a healthy worker. It is the end of a probation: one late answer starts a rest that doubles up to 12.8 s, and only 32 prompt ones halve it.
+On a busy board everyone is late now and then. In `BoardBenchmark` on four crowded cores, at most three own replicas were quick for about half of the batches, and six for a fifth.
+
+So the preference has its own test. A worker *keeps up* if its last answer was not late, and at most a third of its recent verifications were slow. A dead one is out at its first late answer.
+The two rules took turns every 4 s in one run of that rig, 60 ms apart at 120 a second. Each figure is 16 s, and the first are cold:
+
+| six own replicas | batches vouched for, % | verifications asked for a batch | to a certificate, p50 / p99 in ms |
+|---|---|---|---|
+| are quick | 49, 37, 45, 44 | 5.7, 4.5, 4.5, 4.9 | 311 / 646, 188 / 421, 130 / 275, 109 / 224 |
+| **keep up** | 74, 78, 87, 93 | 4.9, 4.6, 4.5, 4.4 | 228 / 412, 155 / 429, 122 / 278, 102 / 212 |
+
+Its price: an own replica that delays one verification in four on purpose stays preferred, and each such batch waits until its answer is late.
+
+A counter also gave its own replica 300 ms, and then asked nothing for 5 s. In a starved drill some counters skipped no proof at all. One slow answer now costs one range. That was not timed by itself.
+A drill's notes give what each counter skipped. **Neither change has run on many machines yet.**
+
+With seven replicas, a certificate has three verifiers and the threshold is four, so nothing is vouched for. Counters then skip only what their own replica verified.
+
+## Square roots from the origin
+
+The origin sends its three verifiers the 21 roots that decoding took, or 53 with three slots in escrow. A verifier checks each with one square and one product, and computes a vector of eight again if any fails.
+So no hint changes a verdict, and the prototype's second pass over a failed run is not needed.
+
+`VerifyBench 28 ABSENT 24` times the ways in turn. Four ran at once on crowded cores with AVX-512, so trust the ratios:
+
+| µs a ballot, two runs each | with no roots | origin, which notes them | peer, which is given them | a counter that only reads |
+|---|---|---|---|---|
+| None absent | 128, 171 | 131, 172 | 115, 146 | 14, 19 |
+| Three absent | 208, 258 | 227, 258 | 176, 216 | 39, 46 |
+
+A peer saves 10 to 16%. Roots go only while the last certificate took 250 ms at most and no ballot waits for the links.
+
+## Screening
+
+A replica on many machines spent 6% of its verifying on screening, with one bad ballot in a thousand. Each made the next 64 runs be screened, and a screened run left her signature's root out.
+Now eight runs are, and each bad ballot renews that. With one forged ballot in 768, that was **no gain**: 1.10 and 1.02 times a clean run before, and 1.09 and 1.07 after. It stays, since every run now has all its roots.
+
+## What is left
+
+| share of verifying, % | none absent, runs of 24 | three absent, runs of 24 | none absent, runs of 256 as in an audit |
+|---|---|---|---|
+| The large sum | 45 | 51 | 38 |
+| Decoding points | 16 | 22 | 16 |
+| Scalars of the equations | 16 | 12 | 20 |
+| Field products and squares, within those | 28 | 38 | 24 |
+
+These are from async-profiler on `VerifyBench`. In a counter on many machines, SHA-512 was a fifth of the counting, and the format fixes it.
+The [floor](arithmetic-near-its-floor.md#the-roofline) of products alone is 32 µs, or 4.2 s for an audit of 4.2 million ballots on 32 cores with AVX-512.
+
+**The audit is no faster, and misses its 15 s.** The record has no roots, and each other idea is small:
+
+| not built | by count or by the profile |
+|---|---|
+| Wider windows, or one sum for a whole bundle | 3% |
+| Gathering the sum's rows by transposing vectors | Half of 6 to 9% |
+| SHA-512 in lanes, for `Expand` | 3%, for our own code on secrets |

@@ -23,8 +23,11 @@ import org.quorate.tlog.Hash;
  * for. The links are pinned to that replica's key. Silence only means more work here. Thread-safe.
  */
 final class OwnReplica {
-  /** It is near, and the answer is small. */
-  static final Duration TIMEOUT = Duration.ofMillis(300);
+  /** How long a fetched range waits. The replica is near, and the answer is small. */
+  static final Duration PATIENCE = Duration.ofMillis(300);
+
+  /** Only a worker that is silent for this long rests. A busy machine costs just the one range. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration REST = Duration.ofSeconds(5);
 
@@ -42,20 +45,29 @@ final class OwnReplica {
     this.replica = self.definition().ownReplica(self.number());
   }
 
+  /** The leaf hashes that it has vouched for so far. There are no more once {@code done} is. */
+  record Answer(Set<Hash> leaves, CompletableFuture<Void> done) {
+    static Answer none() {
+      return new Answer(Set.of(), CompletableFuture.completedFuture(null));
+    }
+  }
+
   /**
-   * The leaf hashes, within a range of the log, that it vouches for. The future never fails. On a
-   * healthy board any one worker knows nearly all of them, so the others are asked only for a rest.
+   * Asks about a range of the log. On a healthy board any one worker knows nearly all of them, so
+   * the others are asked only for a rest.
    */
-  CompletableFuture<Set<Hash>> verified(long from, long to) {
+  Answer verified(long from, long to) {
     Set<Hash> leaves = ConcurrentHashMap.newKeySet();
     long now = System.nanoTime();
     List<Endpoint> workers =
         (replica == 0 ? List.<Endpoint>of() : books.get().publicPorts(replica))
             .stream().filter(worker -> now - restsUntil.getOrDefault(worker, now) >= 0).toList();
     int first = Math.min(1, workers.size());
-    return askIfWorthIt(workers.subList(0, first), from, to, leaves)
-        .thenCompose(_ -> askIfWorthIt(workers.subList(first, workers.size()), from, to, leaves))
-        .thenApply(_ -> leaves);
+    return new Answer(
+        leaves,
+        askIfWorthIt(workers.subList(0, first), from, to, leaves)
+            .thenCompose(
+                _ -> askIfWorthIt(workers.subList(first, workers.size()), from, to, leaves)));
   }
 
   private CompletableFuture<Void> askIfWorthIt(

@@ -31,7 +31,7 @@ import org.quorate.replica.sequencer.OwnReplicas;
  * workers of that replica to store, in {@link Waves}, and later batches are planned without the
  * late one.
  *
- * <p>While enough {@link OwnReplicas} are quick, the verifiers are chosen among them, which spares
+ * <p>While enough {@link OwnReplicas} keep up, the verifiers are chosen among them, which spares
  * every counter the work. An origin that is not one of them then signs only that it has stored.
  *
  * <p>A crash forgets everything. Nobody holds a receipt for these batches, and voters post again.
@@ -122,6 +122,9 @@ public final class BatchCertifier<B> {
     @Nullable Certificate certificate;
     long wakeAt;
 
+    /** The own replicas among which its verifiers are to be, or none. */
+    List<Integer> preferred = List.of();
+
     /** Whether the origin's ack is one of the verified ones. */
     boolean originVerifies = true;
 
@@ -207,6 +210,7 @@ public final class BatchCertifier<B> {
     replicas.sort(Comparator.comparing(peer -> !preferred.contains(peer)));
     replicas.addFirst(self);
     Flight<B> flight = new Flight<>(batch, header, replicas, now);
+    flight.preferred = preferred;
     flight.originVerifies = !flight.ballots || preferred.isEmpty() || preferred.contains(self);
     flights.add(flight);
     ask(flight, now);
@@ -221,16 +225,17 @@ public final class BatchCertifier<B> {
   }
 
   /**
-   * The quick own replicas, if a certificate's verifiers can vouch for a batch and none need verify
-   * over two batches in three. Otherwise none, since every receipt would wait for the same few.
+   * The own replicas that keep up, if a certificate's verifiers can vouch for a batch and none need
+   * verify over two batches in three. Otherwise none, since every receipt would wait for the same
+   * few.
    */
   private List<Integer> preferred() {
     int verifiers = members.faults() + 1;
-    List<Integer> quick =
+    List<Integer> able =
         own.replicas().stream()
-            .filter(r -> r == self || records.get(r - 1).stream().anyMatch(WorkerRecord::isQuick))
+            .filter(r -> r == self || records.get(r - 1).stream().anyMatch(WorkerRecord::keepsUp))
             .toList();
-    return own.threshold() <= verifiers && 2 * quick.size() >= 3 * verifiers ? quick : List.of();
+    return own.threshold() <= verifiers && 2 * able.size() >= 3 * verifiers ? able : List.of();
   }
 
   /** A turn goes round the preferred among themselves, so that they share the work evenly. */
@@ -247,7 +252,11 @@ public final class BatchCertifier<B> {
     if (signed && ask.verify && flight.ballots) {
       record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt);
     }
-    if (!signed || now - ask.sentAt > patience.lateMs()) {
+    boolean late = !signed || now - ask.sentAt > patience.lateMs();
+    if (flight.ballots && !ask.late) {
+      record(ask.replica, ask.worker).note(ask.verify, now - ask.sentAt > patience.slowMs(), late);
+    }
+    if (late) {
       blame(ask, now);
     } else if (ask.verify && now - ask.sentAt > patience.slowMs()) {
       record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
@@ -313,6 +322,9 @@ public final class BatchCertifier<B> {
     for (Ask<B> ask : flight.asks) {
       if (isAwaited(ask) && now - ask.sentAt > patience.lateMs()) {
         ask.late = true;
+        if (flight.ballots) {
+          record(ask.replica, ask.worker).note(ask.verify, true, true);
+        }
         flight.wereLate.add(record(ask.replica, ask.worker));
         flight.signed.put(record(ask.replica, ask.worker), false);
         blame(ask, now);
@@ -427,6 +439,9 @@ public final class BatchCertifier<B> {
     }
     int worker = freeWorker(flight, replica, true);
     int rank = worker < 0 ? Integer.MAX_VALUE : record(replica, worker).rank();
+    if (worker >= 0 && flight.preferred.contains(replica) && record(replica, worker).keepsUp()) {
+      rank = missing(flight, replica) == 0 ? 0 : rank;
+    }
     return rank == 0 && flight.acks[replica] != null ? -1 : rank;
   }
 
@@ -531,6 +546,7 @@ public final class BatchCertifier<B> {
       Ask<B> failed = new Ask<>(flight, replica, worker, true, flight.startedAt);
       failed.failedAt = now;
       flight.asks.add(failed);
+      record(replica, worker).disown();
       blame(failed, now);
     }
   }

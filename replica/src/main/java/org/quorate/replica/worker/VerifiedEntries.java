@@ -27,7 +27,7 @@ final class VerifiedEntries {
   private static final int MAX_RANGE = 4096;
 
   /** How long an answer waits for a worker that is behind the counter, as a resting one is. */
-  private static final Duration CATCH_UP = Duration.ofMillis(100);
+  private static final Duration CATCH_UP = Duration.ofMillis(250);
 
   private final LogIndex log;
   private final Waiters waiters;

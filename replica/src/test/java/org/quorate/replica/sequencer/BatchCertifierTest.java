@@ -12,7 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -320,5 +323,49 @@ class BatchCertifierTest {
     for (int replica = down + 1; replica <= 9; replica++) {
       assertEquals(3.0 * BATCHES / (9 - down), counts[replica], 4, "replica " + replica);
     }
+  }
+
+  /** Answers take 60 ms, and verified ones this much more. Gives the share that is vouched for. */
+  private static double vouchedShare(IntUnaryOperator extraMsOfReplica, int[] asked) {
+    OwnReplicas own = new OwnReplicas(List.of(1, 2, 3, 4, 5, 6, 7), 4);
+    var certifier =
+        new BatchCertifier<BatchHeader>(7, Collections.nCopies(10, 1), own, FakeKeys::checkAcks);
+    int vouched = 0;
+    for (int batch = 0; batch < BATCHES; batch++) {
+      long start = 200L * batch;
+      BatchHeader header = new BatchHeader(7, 0, LocalBoard.ballots(batch, batch + 1));
+      var due = new PriorityQueue<Map.Entry<Long, Ask<BatchHeader>>>(Map.Entry.comparingByKey());
+      List<Ask<BatchHeader>> asks = certifier.start(header, header, start).asks();
+      for (long now = start; !asks.isEmpty() || !due.isEmpty(); ) {
+        for (Ask<BatchHeader> ask : asks) {
+          asked[ask.replica()] += ask.verify() ? 1 : 0;
+          int extra = ask.verify() ? extraMsOfReplica.applyAsInt(ask.replica()) : 0;
+          due.add(Map.entry(now + (ask.replica() == 7 ? 1 : 60 + extra), ask));
+        }
+        now = due.element().getKey();
+        Ask<BatchHeader> ask = due.remove().getValue();
+        byte[] signature = FakeKeys.ack(ask.replica(), header.digest(), ask.verify()).signature();
+        var actions = certifier.answered(ask, signature, now);
+        vouched += actions.certificates().stream().anyMatch(own::vouchFor) ? 1 : 0;
+        asks = actions.asks();
+      }
+      certifier.drop(_ -> true);
+    }
+    return (double) vouched / BATCHES;
+  }
+
+  @Test
+  void ownReplicasStillVouchWhenEveryReplicaIsLateNowAndThen() {
+    Random random = new Random(1);
+    double share = vouchedShare(_ -> random.nextInt(10) == 0 ? 80 : 0, new int[11]);
+    assertTrue(share > 0.85, share + " of the batches");
+  }
+
+  @Test
+  void anOwnReplicaThatStoresPromptlyAndVerifiesLateIsPassedOver() {
+    int[] asked = new int[11];
+    double share = vouchedShare(replica -> replica == 1 ? 80 : 0, asked);
+    assertTrue(share > 0.95, share + " of the batches");
+    assertTrue(asked[1] < BATCHES / 20, "it was asked " + asked[1] + " times");
   }
 }

@@ -80,6 +80,8 @@ public record Judge(
     List<Usage> usage = new ArrayList<>(stage.usage());
     List<Map<String, Histogram>> steps =
         new ArrayList<>(new Probe(manifest, network).steps(_ -> true).values());
+    List<String> allNotes = new ArrayList<>(notes);
+    allNotes.add(skippedProofs());
     List<MachineTrace.WithSteps> traces = stage.traces();
     List<LoadSummary> loads = new ArrayList<>();
     List<AttemptRecord> history = new ArrayList<>();
@@ -132,7 +134,7 @@ public record Judge(
                         loads.stream().map(LoadSummary::steps))
                     .toList(),
                 officer.talliedS()),
-            notes(loads, history, notes));
+            notes(loads, history, allNotes));
     Reports.write(report, out);
     return report;
   }
@@ -237,6 +239,11 @@ public record Judge(
       Counters.join(counters, Counters.MAX_LAG_MS, load.maxLagMs());
     }
     return counters;
+  }
+
+  private String skippedProofs() {
+    return "Proofs that each counter left to its own replica, since it last started: %s."
+        .formatted(new Probe(manifest, network).vouched());
   }
 
   private List<String> notes(

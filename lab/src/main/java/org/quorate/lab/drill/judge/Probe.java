@@ -81,6 +81,20 @@ public final class Probe {
     return answers(asked);
   }
 
+  /** How many ballots' proofs each counter has left to its own replica since it last started. */
+  Map<Integer, Long> vouched() {
+    String gauge = "quorate_tally_vouched ";
+    return answers(
+        askCounters(
+            "/metrics",
+            body ->
+                new String(body, UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(gauge))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(gauge.length())))
+                    .sum()));
+  }
+
   /** The leader of the latest round that the first f + 1 replicas to answer know of. */
   public Target leader() {
     List<CompletableFuture<Optional<ReplicaStatus>>> asked =
