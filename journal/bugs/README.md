@@ -383,7 +383,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B766](B766.md) | A registrar's backup that is as old as the restored copy loses a revocation | a limit remains |
 | [B767](B767.md) | A worker whose disk is full cannot free its old batches | fixed |
 | [B810](B810.md) | After a tie, a withheld question's stand-ins show the papers that made it | fixed |
-| [B811](B811.md) | Three slow replicas more than triple the p99 of ordering | open |
+| [B811](B811.md) | Three slow replicas more than triple the p99 of ordering | fixed |
 | [B900](B900.md) | `roll issue` leaves members out of the register's index | fixed |
 | [B901](B901.md) | A pending change of code hides a correction, and then undoes it | fixed |
 | [B902](B902.md) | Approving a new name undoes a later correction of her address | fixed |
@@ -634,7 +634,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1782](B1782.md) | On slow links, a worker never gets the ballots of the last bundle | fixed |
 | [B1790](B1790.md) | After a migration, a newcomer who gets her id is mailed her first code | fixed |
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
-| [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
+| [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | fixed |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
 | [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |
 | [B2010](B2010.md) | `roll backup` replaces a backup that has other changes | fixed |
@@ -684,3 +684,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2201](B2201.md) | Status and the alerts miss the wait at home, and a line that stands still | fixed |
 | [B2202](B2202.md) | After the close, a member who has voted is told only that voting has closed | fixed |
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
+| [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
+| [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |

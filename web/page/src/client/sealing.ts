@@ -15,9 +15,9 @@ import type { Peer, Try } from "./visit/try.ts";
 
 /**
  * Whether her code is known not to have voted: "yes", or a look-up has "missed" and more follow, or
- * the servers are busy and she is to learn "later".
+ * one is "awaited", or the servers are busy and she is to learn "later".
  */
-export type Checked = "yes" | "missed" | "later";
+export type Checked = "yes" | "missed" | "awaited" | "later";
 
 /** What the page hears while her ballot is being made and posted. */
 export interface Observer {
@@ -69,12 +69,12 @@ export class Sealing {
     const delays = new Delays(parts.board, page, (delay, line) => observer.delayed(delay, line));
     this.delays = delays;
     const hooks: Hooks = {
-      sent: (request) => delays.sent(request),
+      sent: ({ isSibling }) => isSibling || delays.sent(),
       acked: () => delays.acked(),
       ended: (request, answer) => this.ended(request, answer),
       delayed: (cause, quote) => delays.delayed(cause, quote),
       greeted: (ticket) => delays.ticketed(ticket),
-      sawLights: () => this.runner.task.wantsCheck || this.tellChecked("later"),
+      sawLights: () => this.sawLights(),
       foundNoBallot: () => this.tellChecked("yes"),
       marked: (sealer, session) => this.marks.marked(sealer, session),
       changed: visit.report,
@@ -122,18 +122,31 @@ export class Sealing {
     this.runner.tell((task) => task.lookUp());
   }
 
+  /** Her page may now sleep through the last minute, so she fetches her ticket. */
+  beforeSleep(): void {
+    if (!this.visit.page.kept.state.ticket) this.runner.tell((task) => task.lookUp());
+  }
+
   private ended(request: Try, answer: Answer | undefined): void {
     const { task } = this.runner;
     this.delays.ended(request, answer);
     const isGreeting = answer?.kind === "greeted";
     if (isGreeting || (answer?.kind === "masks" && request.question.kind === "open")) {
       this.server = request.to;
-      if (task.wantsCheck) this.tellChecked("missed");
+      if (request.looksUp) this.tellChecked("missed");
     }
     if (!isGreeting || task.isChecked) return;
     // One of t is honest, so the board may be there for her alone. A crowd must not all go to it.
     const haveFailed = this.missed.add(request.to.number).size >= task.election.threshold;
     if (haveFailed && !task.isLoadProven(now())) this.turnToReplicas();
+  }
+
+  /** After an open whose look-up missed she says hello, as soon as that adds to no crowd. */
+  private sawLights(): void {
+    const { task } = this.runner;
+    if (task.wantsCheck) return;
+    if (this.checked !== "missed") this.tellChecked(task.isNearEnd ? "awaited" : "later");
+    else if (!task.isLoadProven(now())) task.lookUp();
   }
 
   private turnToReplicas(): void {

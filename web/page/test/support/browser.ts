@@ -11,6 +11,7 @@ export const PATIENCE = Number(process.env.PATIENCE_MS ?? 60_000);
 const PROGRAMS = {
   CHROMIUM: ["chromium", "chromium-browser", "google-chrome"],
   FIREFOX: ["firefox-esr", "firefox"],
+  WEBKIT_DRIVER: ["WebKitWebDriver"],
 };
 
 /** The program that this variable of the environment names, or else the one on the path. */
@@ -79,10 +80,20 @@ export async function newDevice(browser: Browser, options: BrowserContextOptions
   return context.newPage();
 }
 
-export const heading = (page: Page, name: string) =>
-  page.getByRole("heading", { level: 1, name, exact: true }).waitFor();
+export async function heading(page: Page, name: string): Promise<void> {
+  try {
+    await page.getByRole("heading", { level: 1, name, exact: true }).waitFor();
+  } catch (cause) {
+    const seen = await page.evaluate("document.body.innerText").catch(String);
+    throw new Error(`no heading "${name}". Last seen: ${seen}`, { cause });
+  }
+}
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+
+/** Until a server has said that she has not voted. She then has a ticket. */
+export const untilChecked = (page: Page) =>
+  page.locator(".unchecked:empty").waitFor({ state: "attached" });
 
 /** Leaves a ballot that has answers. */
 export async function leaveAnswers(page: Page): Promise<void> {
