@@ -7,7 +7,7 @@
 
 In a throwaway election she needs no secrets. So 31 voters in 32 are *lean*, from 200 voters a second. All of it is in `lab.drill.lean`.
 
-| change | why a server does as much as before |
+| change | why a server should do as much as before |
 |---|---|
 | Her ML-KEM keys have a secret of zero, so decapsulating is reading 256 digits and one hash | Encapsulating takes constant time. Each of 256 keys has its own matrix |
 | Her Diffie-Hellman keys and her signatures' nonces are 1, and her proof's nonces are 0 | Sealers work in constant time, and replicas on values that the sealer has made random |
@@ -20,6 +20,25 @@ She runs the rules of `voter.visit`, and `voter.casting` makes her requests. The
 `EscrowProver.finishUnchecked` is gone, so the product has no way left to skip her last check.
 
 A prototype measured her arithmetic alone, in batches of 18: 380 µs in place of 1,570, or 460 in place of 1,920 with three authorities absent. Masks, sealing and verifying took 0.95 to 1.04 of their time.
+
+## The gain: the aim is missed
+
+`workloads/generator-cost.json` ran at 300 a second for 40 s, after the usual warm-up, with two generators. Three drills ran side by side, each on ten cores of one AMD EPYC, in three rounds. Each had about 11,900 ballots.
+The figures are warmed CPU, in ms a ballot. Every drill that finished kept every promise.
+
+| voters | generators | authorities | replicas | p50, ms | handshakes a visit |
+|---|---|---|---|---|---|
+| All real, rounds 1 to 3 | 8.6; 8.7; 7.7 | 14.9; 15.8; 15.1 | 6.4; 6.9; 7.0 | 3,563; 3,159; 2,337 | 2.2; 2.3; 1.9 |
+| One in 32 real, rounds 2 and 3 | 3.4; 3.4 | 16.4; 15.8 | 8.7; 8.6 | 495; 448 | 1.1; 1.3 |
+| The same in round 1, with 9,489 ballots | 6.1 | 24.5 | 9.6 | 1,915 | 4.6 |
+| None real, round 2 | 3.1 | 16.9 | 8.9 | 472 | 1.2 |
+| One in 32, with `-XX:CompileThresholdScaling=0.2`, round 3 | 3.1 | 15.9 | 8.5 | 458 | 1.1 |
+
+- **A voter costs 3.4 ms.** By thread, the lean loop took 1.75, the compiler 0.6 to 0.9, real voters' threads 0.5 and the main thread 0.25.
+  A generator had played under 10,000 voters, so much of her code was probably not fully compiled. A longer run is not measured.
+- **Equal work for the servers is not shown.** Real voters overloaded their ten cores, which makes batches larger and adds handshakes. Authorities took 4 and 5% more for lean voters, and replicas about 25% more.
+  Compare again with cores to spare.
+- **Round 1's lean drill collapsed, and the cause is not known.** It was the machine's first run. So was a drill with lean arithmetic over the real network, which ran out of time. So no change's gain is known by itself.
 
 ## A backlog's files and memory
 
