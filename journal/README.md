@@ -16,7 +16,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [ballot-protocol](ballot-protocol.md) | How a ballot is shared, proven and sealed, and the pitfalls that became tests |
 | [ballot-version-3](ballot-version-3.md) | Escrow slots, hidden parts and the veil: how they were built, what they cost, and the faults that the tests were seen to catch |
 | [review-of-version-3](review-of-version-3.md) | What a second model read and tried in version 3, and what it found |
-| [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability, and is not built |
+| [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability |
+| [cheaper-sealing](cheaper-sealing.md) | Hidden seeds, halves and kits, and what is left of a server's CPU |
 | [finding-the-counts](finding-the-counts.md) | Two searches for the counts in a point, and why nobody waits for a table |
 | [no-new-old-ballots](no-new-old-ballots.md) | Why versions 1 and 2 are only counted, and how their verifier is tested with no prover |
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
@@ -60,6 +61,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
+| [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |
 | [new-member](new-member.md) | One rule for trying another server, what liars and a simulated crowd added to it, and what is weaker without lights |
 | [hedging](hedging.md) | Why she dials three authorities on a missed beat and keeps no warm spare, and how a sealer proves its line |
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
@@ -99,7 +101,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [consensus-choice](consensus-choice.md) | Simplex, with dead leaders skipped early |
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
-| [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified |
+| [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified; square roots from the origin; what verifying still costs |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
 | [the-board-short-of-cpu](the-board-short-of-cpu.md) | Who verifies when replicas are full, why sealers keep their near replica, and the fixed cost of a batch |
@@ -142,6 +144,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [measured-health](measured-health.md) | Typed faults, and a probe that measures whether members can vote |
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
 | [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
+| [collectors](collectors.md) | Why a node that has its machine gets ZGC |
 | [package-and-proxies](package-and-proxies.md) | The Debian package, proxies and private metrics |
 | [operators-leads](operators-leads.md) | How testers' leads on the close and the operators' commands ended |
 
