@@ -46,15 +46,13 @@ import org.quorate.voter.casting.VotingClient;
 import org.quorate.voter.visit.Verdict;
 
 /**
- * Times ten standing services, as real processes on this machine: seven that are authorities and
- * replicas, and three more replicas. Each ballot must get a receipt.
+ * Times standing services, as real processes on this machine. All are replicas, and 3 of 4 or 7 of
+ * 10 are authorities too. Each ballot must get a receipt.
  *
- * <p>Usage: {@code scripts/run-test-program HostBenchmark NEW_FOLDER VOTES AWAKE_VOTES FIRST_PORT},
- * in the checkout.
+ * <p>Usage: {@code scripts/run-test-program HostBenchmark NEW_FOLDER HOSTS VOTES AWAKE_VOTES
+ * FIRST_PORT}, in the checkout.
  */
 final class HostBenchmark {
-  private static final int HOSTS = 10;
-  private static final int AUTHORITIES = 7;
   private static final Duration LIMIT = Duration.ofMinutes(5);
   private static final Pattern CODE = Pattern.compile("(?<![#\\w-])\\w{5}(-\\w{5}){7}");
 
@@ -67,22 +65,27 @@ final class HostBenchmark {
 
   private final Path dir;
   private final int firstPort;
+  private final int size;
   private final OrganiserKey key = OrganiserKey.generate("Benchmark");
   private final List<Organisation> hosts = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
   private final HttpNetwork network = HttpNetwork.client(2);
   private final AtomicInteger made = new AtomicInteger();
 
-  private HostBenchmark(Path dir, int firstPort) {
+  private HostBenchmark(Path dir, int size, int firstPort) {
+    this.size = size;
     this.dir = dir;
     this.firstPort = firstPort;
   }
 
   public static void main(String[] args) throws Exception {
     HostBenchmark benchmark =
-        new HostBenchmark(Files.createDirectory(Path.of(args[0])), Integer.parseInt(args[3]));
+        new HostBenchmark(
+            Files.createDirectory(Path.of(args[0])),
+            Integer.parseInt(args[1]),
+            Integer.parseInt(args[4]));
     try {
-      benchmark.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]));
+      benchmark.run(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
     } finally {
       benchmark.kill();
       benchmark.network.close();
@@ -125,7 +128,6 @@ final class HostBenchmark {
     say("restart: all listen after %.1f s", since(began));
     cast(votes.getLast());
     say("restart: first receipt after %.1f s", since(began));
-    report("1 vote awake");
     began = System.nanoTime();
     runAll(
         awake,
@@ -146,13 +148,17 @@ final class HostBenchmark {
   }
 
   private void install() throws IOException {
-    for (int i = 0; i < HOSTS; i++) {
+    for (int i = 0; i < size; i++) {
       hosts.add(
           HostFolder.create(
-                  folder(i), "Host " + i, "127.0.0.1:" + (firstPort + i), i < AUTHORITIES, true)
+                  folder(i),
+                  "Host " + i,
+                  "127.0.0.1:" + (firstPort + i),
+                  i < size - (size - 1) / 3,
+                  true)
               .self());
     }
-    for (int i = 0; i < HOSTS; i++) {
+    for (int i = 0; i < size; i++) {
       var rule = Optional.of(Permission.Rule.among(hosts.get(i), hosts));
       HostFolder.open(folder(i))
           .allow(new Permission(key.organiser(), 100_000, 1_000, 180, 10_000, rule));
@@ -164,7 +170,7 @@ final class HostBenchmark {
   }
 
   private void start(int awakeSeconds) throws Exception {
-    for (int i = 0; i < HOSTS; i++) {
+    for (int i = 0; i < size; i++) {
       ProcessBuilder host =
           new ProcessBuilder(
                   "./quorate",
@@ -174,7 +180,7 @@ final class HostBenchmark {
                   "--awake-seconds=" + awakeSeconds)
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(i + ".log").toFile()));
-      host.environment().putAll(Map.of("QUORATE_NODES", "" + HOSTS, "QUORATE_NO_BUILD", "1"));
+      host.environment().putAll(Map.of("QUORATE_NODES", "" + size, "QUORATE_NO_BUILD", "1"));
       processes.add(host.start());
     }
     long began = System.nanoTime();
