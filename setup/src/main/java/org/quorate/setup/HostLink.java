@@ -1,6 +1,7 @@
 package org.quorate.setup;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ final class HostLink {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private static final int MAX_QUOTED_CHARS = 300;
+
+  private static final Comparator<HostAnswer> ORDER =
+      Comparator.comparing(HostAnswer::stage).thenComparingLong(HostAnswer::rollBytes);
 
   final Organisation host;
   private final Network network;
@@ -57,19 +61,19 @@ final class HostLink {
   /** Takes the answer to its call, if that has come. Returns whether it may send another. */
   boolean isFree() {
     if (call != null && call.isDone()) {
-      long before = progress();
+      HostAnswer before = answer;
       trouble =
           call.state() == Future.State.SUCCESS
               ? take(call.resultNow())
               : "cannot be reached: " + tamed(Futures.cause(call.exceptionNow()).getMessage());
       call = null;
-      notBefore = System.nanoTime() + (progress() > before ? 0 : PAUSE.toNanos());
+      notBefore = System.nanoTime() + (hasPassed(before) ? 0 : PAUSE.toNanos());
     }
     return call == null && System.nanoTime() - notBefore >= 0;
   }
 
-  private long progress() {
-    return answer == null ? -1 : ((long) answer.stage().ordinal() << 48) + answer.rollBytes();
+  private boolean hasPassed(@Nullable HostAnswer before) {
+    return answer != null && (before == null || ORDER.compare(answer, before) > 0);
   }
 
   private String take(Response response) {

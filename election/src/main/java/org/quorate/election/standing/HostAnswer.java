@@ -49,7 +49,7 @@ public record HostAnswer(
 
   public byte[] encode() {
     return new ByteWriter()
-        .u8(stage.ordinal())
+        .u8(List.of(Stage.values()).indexOf(stage))
         .text(note)
         .u64(rollBytes)
         .countedBytes(acceptance)

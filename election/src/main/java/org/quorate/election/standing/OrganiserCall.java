@@ -72,7 +72,7 @@ public record OrganiserCall(
         .raw(organiser.encode())
         .raw(host.encode())
         .raw(vote)
-        .u8(step.ordinal())
+        .u8(List.of(Step.values()).indexOf(step))
         .countedList(parts, (part, out) -> out.countedBytes(part))
         .bytes();
   }
