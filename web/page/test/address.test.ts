@@ -77,7 +77,7 @@ test("with storage blocked, her ticket and her ballot outlast Enter and a reload
     await page.waitForFunction("!window.isOld");
     await see(page, shows);
   };
-  await page.waitForFunction("Object.keys(history.state.arrivals ?? {}).length > 0");
+  await page.waitForFunction(() => Object.keys(history.state.arrivals ?? {}).length > 0);
   const tickets = await page.evaluate("history.state.arrivals");
   await enterAndReload("Enter your voting code");
   assert.deepEqual(await page.evaluate("history.state.arrivals"), tickets);

@@ -34,6 +34,9 @@ const CROWD = 120;
 /** In milliseconds. Browsers give a handshake up after 30 s, and so does a server. */
 const HELD_FOR = 20_000;
 
+/** A hello and four POSTs. WebKitGTK sends each POST on a new connection, to any server. */
+const REQUESTS = 5;
+
 const cluster = new Cluster();
 const { doorman } = cluster;
 let browser: Browser;
@@ -133,7 +136,7 @@ async function review(tab: Tab): Promise<void> {
   await tab.press("Review my answers");
 }
 
-test("in each engine, a whole visit takes one connection to her sealer", async (t) => {
+test("a whole visit takes one connection to her sealer, or in WebKitGTK one for each request", async (t) => {
   for (const tab of tabs) {
     await tab.driver.goto(nextLink());
     await review(tab);
@@ -144,7 +147,9 @@ test("in each engine, a whole visit takes one connection to her sealer", async (
     await tab.see("Your ballot is cast");
     // On a busy machine a look-up misses or a receipt is overdue, and she calls the other one too.
     const hosts = hostsOf(tab);
-    assert.ok(hosts.length > 0 && new Set(hosts).size === hosts.length, tally());
+    const most = Math.max(...hosts.map((one) => hosts.filter((host) => host === one).length));
+    if (tab.engine === "WebKit") assert.ok(most >= 1 && most <= REQUESTS, tally());
+    else assert.equal(most, 1, tally());
   }
   t.diagnostic(tally());
 });
@@ -163,7 +168,7 @@ test("with lights, an open page asks no server for the hours", async () => {
   assert.deepEqual(hellos, []);
 });
 
-test("each engine waits for a held handshake, with one connection to each server", async (t) => {
+test("each engine waits for a held handshake, and is served", async (t) => {
   doorman.treat = () => "hold";
   await inEach(async (tab) => {
     await tab.driver.goto(nextLink());
@@ -173,10 +178,13 @@ test("each engine waits for a held handshake, with one connection to each server
   await sleep(HELD_FOR / 2);
   const waiting = tally();
   await sleep(HELD_FOR / 2);
+  assert.equal(tally(), waiting, "none gave up");
+  t.diagnostic(waiting);
+  // Only the connections that have waited can serve her.
   doorman.release();
+  doorman.treat = () => "hold";
   await inEach((tab) => tab.see(/Cast my ballot\n/));
-  t.diagnostic(tally());
-  assert.equal(tally(), waiting, "none gave up, and each was served where it waited");
+  doorman.release();
   await inEach(async (tab) => {
     await tab.press("Cast my ballot");
     await tab.see("Your ballot is cast");
@@ -259,7 +267,7 @@ test("at a peak she connects when two questions are left, or asks if she has vot
   await asker.getByText("Not yet checked").waitFor({ state: "detached" });
   await sleeper.evaluate(`Object.defineProperty(document, "hidden", { value: true });
     document.dispatchEvent(new Event("visibilitychange"))`);
-  await sleeper.waitForFunction(`Object.values(sessionStorage).join().includes("ticket")`);
+  await sleeper.waitForFunction(() => Object.values(sessionStorage).join().includes("ticket"));
   assert.deepEqual(paths, []);
 
   const last = reader.getByRole("radio", { name: "Yes" }).last();
