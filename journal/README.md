@@ -152,6 +152,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [voting-in-a-browser](voting-in-a-browser.md) | The voter's side in a page, with never a second ballot |
 | [the-twin](the-twin.md) | How the page is held to the decisions of Java's member, and where it differs |
 | [one-device](one-device.md) | Double taps, second tabs, shared devices, and who posts a saved ballot |
+| [page-at-the-front-door](page-at-the-front-door.md) | Cast before the look-up, the second name, the hours with no lights, and three engines' connections |
 | [what-she-is-told](what-she-is-told.md) | One function from evidence to what a member is told, and how tabs tell each other |
 | [page-on-a-phone](page-on-a-phone.md) | What runs in the worker, how a slow phone is timed, and what keeps version 3 quick there |
 | [site-after-the-close](site-after-the-close.md) | Showing the result and checking receipts once the nodes are off |

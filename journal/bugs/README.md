@@ -683,4 +683,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2200](B2200.md) | A flood that has not spent its credit counts as a line of members | fixed |
 | [B2201](B2201.md) | Status and the alerts miss the wait at home, and a line that stands still | fixed |
 | [B2202](B2202.md) | After the close, a member who has voted is told only that voting has closed | fixed |
+| [B2240](B2240.md) | At a peak, a look-up that misses is never made again | fixed |
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |

@@ -70,10 +70,11 @@ async function formLine(): Promise<void> {
       without: [],
     });
     // An open that has waited for 30 s is refused, and comes again.
-    void (async () => {
-      while (!signal.aborted)
-        await Promise.all([send({ address, path, body, timeout: 0, signal }), sleep(1000)]);
-    })();
+    const ask = async () => {
+      const { status } = await send({ address, path, body, timeout: 0, signal });
+      if (!signal.aborted && (status === 0 || status === 503)) setTimeout(ask, 1000);
+    };
+    void ask();
   };
   for (const code of cluster.codes.slice(0, CROWD))
     await Promise.all([stay(code, 1), stay(code, 2)]);
@@ -183,7 +184,7 @@ test("each engine waits for a held handshake, and is served", async (t) => {
   // Only the connections that have waited can serve her.
   doorman.release();
   doorman.treat = () => "hold";
-  await inEach((tab) => tab.see(/Cast my ballot\n/));
+  await inEach((tab) => tab.see(/Cast my ballot\n|has not yet been able to check/));
   doorman.release();
   await inEach(async (tab) => {
     await tab.press("Cast my ballot");
@@ -279,6 +280,25 @@ test("at a peak she connects when two questions are left, or asks if she has vot
   assert.equal(await top(), before, "no answer moves under her finger");
 });
 
+test("an open whose look-up misses is followed by a hello", async () => {
+  const [voter, link] = [await newDevice(browser), nextLink()];
+  await voter.goto(link);
+  await answer(voter, () => true);
+  await cast(voter);
+  const page = await newDevice(browser);
+  const seen = await watchWords(page);
+  await page.route("**/open/look-up", (route) =>
+    route.continue({ url: route.request().url().replace("/look-up", "") }),
+  );
+  await formLine();
+  await page.goto(link);
+  await page.getByText("That is done as you finish the questions").waitFor();
+  await answer(page, () => false);
+  await endLine();
+  await heading(page, "You have already voted");
+  assert.match(await seen(), /has not yet been able to check/);
+});
+
 for (const fails of [false, true]) {
   test(`her connection is dead at Cast, and the second name ${fails ? "fails" : "works"}`, async () => {
     const page = await newDevice(browser);
@@ -345,6 +365,7 @@ test("the close reaches her in the line, and she asks no replica about her code"
   assert.deepEqual(
     paths.filter((path) => path.startsWith("/members/")),
     [],
+    `after ${paths.filter((path) => path !== "/lights")}`,
   );
   await scan(page, "ended-phone");
   await press(page, "Check whether I voted");

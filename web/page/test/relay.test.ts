@@ -119,6 +119,7 @@ test("a member who types her code uses the connection that told her the hours", 
   await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
   await page.getByLabel("Voting code").fill(at(cluster.codes, newMember()));
   await press(page, "Continue");
+  await untilChecked(page);
   await answer(page, () => true);
   await cast(page);
   assert.equal(connections.size, 1);
