@@ -15,7 +15,7 @@ The twin itself raised no question: it followed all 96 traces at its first run, 
 | The button says "unless I have voted" until she is checked | Chosen. It is true, since her post finds any earlier ballot. |
 
 The note at the top goes when her open is answered, which is now while she answers the last two questions. So it leaves its space behind.
-The first try at that still moved the answers by 16 px, through a margin. For the same reason a line is first shown at her review.
+The first try at that still moved the answers by 16 px, through a margin. When the note grows, the page scrolls by as much. For the same reason a line is first shown at her review.
 
 A server gives the board 250 ms for a look-up. On busy cores an open's look-up missed, and nothing asked again ([B2240](bugs/B2240.md)).
 
@@ -43,12 +43,12 @@ A name that fails is retried at once under the plain one. One that hangs cannot 
 | | Chromium | Firefox | WebKitGTK 2.50 |
 |---|---|---|---|
 | Connections to her sealer in a visit with a hello | 1 | 1 | 5 |
-| The same after a wait at home, with no hello | 1 | 1 | 4 |
+| The same after a wait at home, with no hello | 1 | 1 | 3 or 4 |
 | Connections while she waits at home | 0 | 0 | 0 |
 | A handshake that is held for 20 s | is used | is used | is used |
 
 WebKitGTK's count is not the page's doing. Against Node's own servers, over HTTP/1.1 and HTTP/2, it sent GETs on one connection and each of three POSTs on a new one.
-On busy cores Chromium's receipt was once overdue, and she posted to the second server too. Safari, phones and company proxies are not tested.
+On busy cores a receipt was overdue in about half of the visits, and she called the second server too. Safari, phones and company proxies are not tested.
 
 ## What got worse
 

@@ -2,7 +2,7 @@
 // has failed.
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import type { Browser, Page } from "playwright-core";
+import type { Browser, Page, Route } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
 import {
   answer,
@@ -106,6 +106,20 @@ test("after one look-up that missed, she can have it checked at once", async (t)
   await page.getByText(UNCHECKED).waitFor();
   await press(page, "Check whether I voted");
   await heading(page, "You have already voted");
+});
+
+test("her answers do not move when the page says that a look-up has missed", async (t) => {
+  const page = await phone(t);
+  await page.setViewportSize({ width: 375, height: 600 });
+  await withoutLookUps(page);
+  const asked = new Promise<Route>((give) => page.route("**/look-up", give, { times: 1 }));
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  const top = async () => (await page.getByRole("radio", { name: "No" }).boundingBox())?.y ?? 0;
+  const before = await top();
+  await (await asked).fallback();
+  await page.locator(".unchecked .notice, .unchecked:empty").waitFor({ state: "attached" });
+  const moved = (await top()) - before;
+  assert.ok(Math.abs(moved) < 1, `by ${moved} px`);
 });
 
 test("a network that reaches the site and no server is named as a possible cause", async (t) => {

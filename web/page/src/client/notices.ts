@@ -25,7 +25,8 @@ const [ADD_SERVER, ADD_WORKER, MOVE, REMOVE_SERVER] = [1, 2, 3, 4];
 const MAX_NOTICE_BYTES = 4096;
 const MAX_PROCESSES = 255;
 const OTHER_ELECTION: Reply = { status: 503, body: new Uint8Array(), isText: true };
-const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}(\/v1\/[0-9a-f]{32}[apr])?$/;
+const ADDRESS =
+  /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}(\/v1\/[0-9a-f]{32}[apr])?$/;
 
 /** One server is asked no more often, whatever it claims to have, and holds up an answer no longer. */
 const ASK_EVERY = 2000;

@@ -14,8 +14,10 @@ export class VotedLine {
   checked(state: Checked): void {
     this.state = state;
     this.isPressed = false;
-    // The answers below it must not move under her finger.
-    this.draw(`${this.element.offsetHeight}px`);
+    // The answers below it must not move under her finger. So it never shrinks, and grows upwards.
+    const before = this.element.getBoundingClientRect();
+    const after = this.draw(`${before.height}px`).getBoundingClientRect();
+    window.scrollBy(0, after.bottom - before.bottom);
     this.castLabel();
   }
 
