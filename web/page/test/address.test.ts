@@ -48,7 +48,7 @@ const move = (page: Page, action: string) =>
     ${action};
   })`);
 
-const CHANGE = `document.querySelector(".actions .quiet").click()`;
+const CHANGE = `document.querySelector(".card > .actions .quiet").click()`;
 
 for (const [storage, prefs] of Object.entries({ allowed: {}, blocked: NO_STORAGE })) {
   test(`her answers outlast Enter, with storage ${storage}`, async (t) => {
@@ -77,7 +77,8 @@ test("with storage blocked, her ticket and her ballot outlast Enter and a reload
     await page.waitForFunction("!window.isOld");
     await see(page, shows);
   };
-  await page.waitForFunction(() => Object.keys(history.state.arrivals ?? {}).length > 0);
+  await page.waitForFunction(() => JSON.stringify(history.state).includes("ticket"));
+  await page.waitForFunction(() => JSON.stringify(history.state).includes("since"));
   const tickets = await page.evaluate("history.state.arrivals");
   await enterAndReload("Enter your voting code");
   assert.deepEqual(await page.evaluate("history.state.arrivals"), tickets);
@@ -85,7 +86,7 @@ test("with storage blocked, her ticket and her ballot outlast Enter and a reload
   await tap(page, "form button");
   await tap(page, "label");
   await review(page);
-  await tap(page, ".actions button");
+  await tap(page, ".card > .actions button");
   await see(page, "Your ballot is cast");
   await enterAndReload("Your ballot is cast");
 });

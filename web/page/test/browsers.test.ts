@@ -87,7 +87,7 @@ for (const { browser, screen, name } of CASES) {
       await page.$eval("header", (header) => header.textContent),
       /Deadline: \w+ \d+, \d{4}/,
     );
-    await tap(page, ".actions button");
+    await tap(page, ".card > .actions button");
     await see(page, "Your ballot is cast");
     await scan(page, `${name}-receipt`);
 
