@@ -115,6 +115,7 @@ final class SequencerCore implements AutoCloseable {
   private int authoritiesAwaited;
   private boolean diskIsSlow;
   private boolean poolIsStale;
+  private long proposeAt;
   private long now;
 
   // Other threads read these between turns.
@@ -303,7 +304,7 @@ final class SequencerCore implements AutoCloseable {
     sendEarly(effects, outbox);
     journal.append(effects.journal());
     unsent.add(effects);
-    return effects.wakeAt();
+    return now < proposeAt ? Math.min(proposeAt, effects.wakeAt()) : effects.wakeAt();
   }
 
   /**
@@ -515,6 +516,11 @@ final class SequencerCore implements AutoCloseable {
     @Override
     public byte[] propose(List<Block> uncommitted) {
       dropCommitted();
+      long burstEndsAt = acks.burstEndsAt(now);
+      if (now < burstEndsAt) {
+        proposeAt = burstEndsAt;
+        return new byte[0];
+      }
       if (far) {
         // The next block is a whole delay away, so nothing is left for it that is here now.
         gossip.checkNow(now);
