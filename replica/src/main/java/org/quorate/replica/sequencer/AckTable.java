@@ -28,15 +28,10 @@ final class AckTable {
   /** How long a forger's acks are ignored, which bounds the checking that it can cause. */
   static final long DISTRUST_MS = 10_000;
 
-  /** A leader waits this long at most for the rest of a beat's certificates. */
-  private static final long BURST_MS = 10;
-
   private static final class Gathered {
     final long since;
     final @Nullable Ack[] bySigner;
     @Nullable BatchHeader header;
-    long ownAckAt = Timing.NEVER;
-    boolean wasWhole;
     int signers;
 
     Gathered(Membership members, long since) {
@@ -50,7 +45,6 @@ final class AckTable {
   private final BiFunction<Digest, List<Ack>, boolean[]> ackChecker;
   private final SequencedMap<Digest, Gathered> batches = new LinkedHashMap<>();
   private final Set<Gathered> whole = new LinkedHashSet<>();
-  private long firstWholeAt;
   private final int[] held;
   private final long[] distrustedUntil;
 
@@ -79,7 +73,6 @@ final class AckTable {
     }
     Gathered batch = batches.computeIfAbsent(given.batch(), _ -> new Gathered(members, now));
     batch.header = header == null ? batch.header : header;
-    batch.ownAckAt = header == null ? batch.ownAckAt : Math.min(batch.ownAckAt, now);
     if (batch.bySigner[from] == null) {
       held[from]++;
       batch.signers++;
@@ -90,31 +83,12 @@ final class AckTable {
     if (batch.signers >= members.quorum()
         && !whole.contains(batch)
         && certificate(batch, now) != null) {
-      firstWholeAt = whole.isEmpty() ? now : firstWholeAt;
-      batch.wasWhole = true;
       whole.add(batch);
     }
   }
 
   boolean hasCertificates() {
     return !whole.isEmpty();
-  }
-
-  /**
-   * Until when a leader had better wait, since batches that came together with a whole one still
-   * lack acks. They would otherwise need a round of their own. Never is {@code -Timing.NEVER}.
-   */
-  long burstEndsAt(long now) {
-    if (whole.isEmpty() || now >= firstWholeAt + BURST_MS) {
-      return -Timing.NEVER;
-    }
-    long cameAt = whole.stream().mapToLong(batch -> batch.ownAckAt).max().orElseThrow();
-    for (Gathered batch : batches.sequencedValues()) {
-      if (!batch.wasWhole && Math.abs(batch.ownAckAt - cameAt) <= BURST_MS) {
-        return firstWholeAt + BURST_MS;
-      }
-    }
-    return -Timing.NEVER;
   }
 
   /** Returns the wanted certificates that have become whole since the last call, checked. */

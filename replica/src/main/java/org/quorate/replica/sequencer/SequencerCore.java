@@ -115,7 +115,6 @@ final class SequencerCore implements AutoCloseable {
   private int authoritiesAwaited;
   private boolean diskIsSlow;
   private boolean poolIsStale;
-  private long proposeAt;
   private long now;
 
   // Other threads read these between turns.
@@ -304,7 +303,7 @@ final class SequencerCore implements AutoCloseable {
     sendEarly(effects, outbox);
     journal.append(effects.journal());
     unsent.add(effects);
-    return now < proposeAt ? Math.min(proposeAt, effects.wakeAt()) : effects.wakeAt();
+    return effects.wakeAt();
   }
 
   /**
@@ -516,11 +515,6 @@ final class SequencerCore implements AutoCloseable {
     @Override
     public byte[] propose(List<Block> uncommitted) {
       dropCommitted();
-      long burstEndsAt = acks.burstEndsAt(now);
-      if (now < burstEndsAt) {
-        proposeAt = burstEndsAt;
-        return new byte[0];
-      }
       if (far) {
         // The next block is a whole delay away, so nothing is left for it that is here now.
         gossip.checkNow(now);
