@@ -22,6 +22,7 @@ import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.election.BrowserAddress;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Entrance;
 import org.quorate.protocol.definition.Definition;
@@ -132,13 +133,14 @@ public final class Site {
       throws IOException {
     Set<String> origins = new TreeSet<>();
     for (Endpoint node : nodes(manifest.definition())) {
-      if (!PLAIN_ADDRESS.matcher(node.address()).matches()) {
+      String origin = BrowserAddress.origin(node.address());
+      if (!PLAIN_ADDRESS.matcher(origin).matches()) {
         throw new IllegalArgumentException(
             "pages cannot be limited to the address "
                 + node.address()
                 + "; give that node a host name in the election file");
       }
-      origins.add(" https://" + node.address());
+      origins.add(" https://" + origin);
     }
     manifest.definition().authorities().stream()
         .flatMap(authority -> authority.servers().stream())
