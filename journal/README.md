@@ -106,6 +106,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
 | [the-board-short-of-cpu](the-board-short-of-cpu.md) | Who verifies when replicas are full, why sealers keep their near replica, and the fixed cost of a batch |
 | [fewer-rounds](fewer-rounds.md) | A slower pace that cuts a busy board's CPU, and what many workers cost |
+| [workers-on-duty](workers-on-duty.md) | Why a replica names who makes batches, and what each length of the beat costs |
 | [the-boards-cost](the-boards-cost.md) | Why the replicas' and counters' CPU did not halve, how the beat and the pace fit, and a cold restart at Kestrel's size |
 | [work-that-workers-need-not-do](work-that-workers-need-not-do.md) | Spreading the verifying evenly, and polling less |
 | [ordering-without-certificates](ordering-without-certificates.md) | Two hops saved for more CPU: built, measured and reverted |

@@ -26,6 +26,15 @@ final class BatchPace {
 
   private static final int PEAK_MS = 32;
 
+  /** Below this rate, a far board's beat of four steps still waits less than its peak does. */
+  private static final double LIGHT_RATE = 1000;
+
+  /**
+   * A beat with this many ballots fills a verifier's run at each of seven sites. A longer one saves
+   * little, and its batches take longer to verify, which would be taken for queueing.
+   */
+  private static final int FULL_BEAT = 7 * 48;
+
   /** From this rate on, each of seven sites that are far apart has 16 ballots in one step. */
   private static final double SHORT_RATE = 7000;
 
@@ -115,13 +124,19 @@ final class BatchPace {
   }
 
   private int period(double queueingMs, double bestMs) {
-    if (queueingMs > QUEUEING_MS) {
-      return Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS);
-    }
+    int crowdedMs =
+        queueingMs > QUEUEING_MS
+            ? Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS)
+            : 0;
     // Far apart, every site sends batches of its own, so a beat costs more.
     if (bestMs >= FAR_MS && rate >= BUSY_RATE) {
-      int steps = Math.clamp((long) queueingMs / STEP_MS + 1, rate < SHORT_RATE ? 2 : 1, 3);
-      return steps * STEP_MS;
+      int leastSteps = rate < LIGHT_RATE ? 4 : rate < PEAK_RATE ? 3 : rate < SHORT_RATE ? 2 : 1;
+      int steps = Math.max(leastSteps, Math.min(3, (int) queueingMs / STEP_MS + 1));
+      int fullMs = (int) (FULL_BEAT * 1000 / rate) / STEP_MS * STEP_MS;
+      return Math.min(Math.max(steps * STEP_MS, crowdedMs), Math.max(PEAK_MS, fullMs));
+    }
+    if (crowdedMs > 0) {
+      return crowdedMs;
     }
     return rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;
   }

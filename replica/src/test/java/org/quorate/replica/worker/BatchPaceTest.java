@@ -71,9 +71,12 @@ class BatchPaceTest {
     bestMs = 65;
     assertEquals(16, periodAfterTwoSeconds(9000, 70));
     assertEquals(32, periodAfterTwoSeconds(9000, 90));
-    assertEquals(48, periodAfterTwoSeconds(9000, 100));
+    assertEquals(32, periodAfterTwoSeconds(9000, 300), "its batches are full already");
+    assertEquals(48, periodAfterTwoSeconds(5000, 100));
+    assertEquals(96, periodAfterTwoSeconds(2000, 300));
     assertEquals(64, periodAfterTwoSeconds(30_000, 70));
-    assertEquals(32, periodAfterTwoSeconds(600, 70));
-    assertEquals(29_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
+    assertEquals(48, periodAfterTwoSeconds(2000, 70));
+    assertEquals(64, periodAfterTwoSeconds(600, 70));
+    assertEquals(61_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
   }
 }
