@@ -141,8 +141,8 @@ class EscrowSealerTest {
     Sitting sitting = new Sitting(ONE);
     byte[] commit = sitting.commit();
     byte[] body = Sitting.body(commit);
-    // The last ciphertext comes before Residue, X~, Y~, Z~ and hc. No encoding is odd.
-    body[body.length - 6 * Sizes.POINT] |= 1;
+    // Residue comes before X~, Y~, Z~ and hc. No encoding is odd.
+    body[body.length - 5 * Sizes.POINT] |= 1;
     assertEquals(
         Refusal.MALFORMED,
         sitting.sendCommit(sitting.request(CastingRequest.Step.COMMIT, body)).refusal());
