@@ -8,7 +8,7 @@ public final class Attendance {
   /** One who was turned away earlier has had her turn at an honest server since. */
   public static final int LOOKS_BACK = 60_000;
 
-  /** How long a connection may wait for its handshake before it is shed. */
+  /** A caller who came in time may reach the line this much later, as after a lost packet. */
   private static final int LOOKS_ON = 3_000;
 
   /**

@@ -1,5 +1,5 @@
 /**
- * A sealer's decisions: whom it lets in, what it works on next, and which authorities it waits for.
+ * A sealer's decisions: what it works on next, which posts are late, and which authorities it waits for.
  * These classes have no clock, thread, socket or cryptography, so a simulator runs them as they
  * are. Times are in milliseconds, and the caller makes one call at a time unless a class says
  * otherwise.

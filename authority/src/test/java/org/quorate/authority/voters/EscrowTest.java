@@ -80,7 +80,7 @@ class EscrowTest extends ClientFixture {
     assertEquals(1, count("opens"));
   }
 
-  /** Such an open has passed the gate, and waits for as long as that authority is away. */
+  /** Such an open has had its turn, and waits for as long as that authority is away. */
   @Test
   void opensThatInsistOnADeadAuthorityEndWithTheirSessions() {
     cluster.conduct = Cluster.without(Set.of(7));
