@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.net.admission.WaitingLine.Waiter;
 
 /**
- * Those who wait in a line, by the network that they come from. Each seat or hang-up costs a source
- * one credit, and each member whom it brings earns it many. So an employer's one address stays in
+ * Those who wait in a line, by the network that they come from. Each seat or hang-up costs a source one
+ * credit, and each member whom it brings earns it many. So an employer's one address stays in
  * credit however many members it has, and a flood's addresses run out.
  */
 final class Sources<T> {
@@ -45,13 +45,9 @@ final class Sources<T> {
       this.network = network;
     }
 
-    /** Until it has brought a member, only those whose seats it can pay for count as members. */
-    int members() {
-      return hasBroughtMember && credit > 0 ? waiting.size() : Math.min(credit, waiting.size());
-    }
-
-    int spare() {
-      return waiting.size() - members();
+    /** Until it has brought a member, its credit must cover all who wait. */
+    boolean isInCredit() {
+      return credit > 0 && (hasBroughtMember || waiting.size() <= credit);
     }
   }
 
@@ -67,10 +63,9 @@ final class Sources<T> {
   /** The other active ones, in the order of their turns. */
   private final SequencedSet<Source<T>> untrusted = new LinkedHashSet<>();
 
-  /** The active ones that have callers who do not count as members. */
-  private final TreeSet<Source<T>> bySpare =
+  private final TreeSet<Source<T>> untrustedBySize =
       new TreeSet<>(
-          Comparator.<Source<T>>comparingInt(Source::spare)
+          Comparator.<Source<T>>comparingInt(source -> source.waiting.size())
               .thenComparingLong(source -> source.network));
 
   private int trustedWaiting;
@@ -105,7 +100,7 @@ final class Sources<T> {
   /** Whether it is in credit, as a new one is. */
   boolean isTrusted(long network) {
     Source<T> source = active.containsKey(network) ? active.get(network) : idle.get(network);
-    return source == null || source.credit > 0;
+    return source == null || source.isInCredit();
   }
 
   int trustedWaiting() {
@@ -120,9 +115,9 @@ final class Sources<T> {
     return untrusted.isEmpty() ? null : untrusted.getFirst().waiting.getFirst();
   }
 
-  /** The newest of the source that has the most callers who do not count as members. */
+  /** The newest of the source that has no credit and the most places. */
   @Nullable Waiter<T> mostSpare() {
-    return bySpare.isEmpty() ? null : bySpare.last().waiting.getLast();
+    return untrustedBySize.isEmpty() ? null : untrustedBySize.last().waiting.getLast();
   }
 
   int remembered() {
@@ -141,11 +136,12 @@ final class Sources<T> {
       Source<T> known = idle.remove(network);
       return known == null ? new Source<>(network) : known;
     }
-    if (source.credit > 0) {
+    if (source.isInCredit()) {
       trusted.remove(source);
+      trustedWaiting -= source.waiting.size();
+    } else {
+      untrustedBySize.remove(source);
     }
-    trustedWaiting -= source.members();
-    bySpare.remove(source);
     return source;
   }
 
@@ -157,15 +153,13 @@ final class Sources<T> {
       return;
     }
     active.put(source.network, source);
-    if (source.credit > 0) {
+    if (source.isInCredit()) {
       untrusted.remove(source);
       trusted.add(source);
+      trustedWaiting += source.waiting.size();
     } else {
       untrusted.add(source);
-    }
-    trustedWaiting += source.members();
-    if (source.spare() > 0) {
-      bySpare.add(source);
+      untrustedBySize.add(source);
     }
   }
 }

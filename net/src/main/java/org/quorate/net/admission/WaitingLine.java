@@ -166,7 +166,7 @@ public final class WaitingLine<T> {
     return all.size();
   }
 
-  /** Those who count as members, by their sources' credit. */
+  /** Those whose sources are in credit. */
   public int trustedSize() {
     return sources.trustedWaiting();
   }

@@ -153,7 +153,7 @@ class WaitingLineTest {
   void aFloodThatHasYetToSpendItsCreditIsNoLongLineAndMakesWay() {
     var line = line(0, 100);
     IntStream.range(0, 100).forEach(_ -> line.join(FLOOD, 1, false, now));
-    assertEquals(Sources.FIRST_CREDIT, line.trustedSize());
+    assertEquals(0, line.trustedSize());
     fromHome(line, 0, false);
     assertEquals(List.of(FLOOD), who(line.trim(now)));
   }
