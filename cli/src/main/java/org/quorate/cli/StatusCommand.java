@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
@@ -13,6 +14,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.SafeText;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.operations.CastNames;
 import org.quorate.operations.ClusterStatus;
 import org.quorate.operations.StatusProbe;
 import org.quorate.operations.StatusTable;
@@ -87,14 +89,17 @@ final class StatusCommand implements Callable<Integer> {
       ClusterStatus found = new StatusProbe(manifest, network).ask(Instant.now());
       ClusterStatus status = allUp ? found.needingAllUp() : found;
       LightCheck lights = lights(manifest);
+      List<String> castNames = CastNames.faults(manifest, network);
       if (json) {
         ObjectNode fields = Json.MAPPER.valueToTree(status);
-        System.out.println(Json.MAPPER.writeValueAsString(fields.putPOJO("lights", lights)));
+        fields.putPOJO("lights", lights).putPOJO("cast_names", castNames);
+        System.out.println(Json.MAPPER.writeValueAsString(fields));
       } else {
         System.out.println(StatusTable.of(manifest.definition(), status));
         if (lights != null) {
           System.out.println("\n" + SafeText.spelled(lights.text()));
         }
+        castNames.forEach(fault -> System.out.println(SafeText.spelled(fault)));
       }
       return status.problems().isEmpty() ? 0 : 1;
     }

@@ -164,7 +164,7 @@ class PostingTest extends ClientFixture {
   }
 
   @Test
-  void aStuckBoardHoldsFourCopiesAtMostAndNoneOnceSheHasGone() {
+  void aStuckBoardHoldsTwoCopiesAtMostAndNoneOnceSheHasGone() {
     byte[] ballot = prepare(0);
     AtomicInteger open = new AtomicInteger();
     AtomicInteger most = new AtomicInteger();
@@ -183,7 +183,7 @@ class PostingTest extends ClientFixture {
     CompletableFuture<Verdict> post = client.over(counting).post(0, ballot, 5);
     eventually("four replicas", () -> replicasPostedTo().size() == 4);
     assertEquals(5, hers("/ballots").getFirst().node());
-    assertEquals(parameters.threshold(), most.get());
+    assertEquals(2, most.get());
     client.close();
     assertInstanceOf(
         CancellationException.class,

@@ -17,9 +17,7 @@ import java.util.stream.IntStream;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.line.Ticket;
 
-/**
- * Seven authorities and ten replicas, which answer as the new front door does. Times are from 0.
- */
+/** Seven authorities and ten replicas, which answer as the front door does. Times are from 0. */
 final class PlayedNodes {
   static final List<Integer> AUTHORITIES = List.of(1, 2, 3, 4, 5, 6, 7);
   static final long FAR_OFF = 86_400_000;
