@@ -53,6 +53,12 @@ final class FrontDoor {
   /** Members who have waited this long are a line. A shorter wait is only a batch gathering. */
   private static final int LINE_AFTER = 250;
 
+  /**
+   * An open is answered within about this long. Where peers are starved it lingers for seconds,
+   * with no seat, and members who were not told of that would open everywhere.
+   */
+  private static final int IN_HAND = 1_000;
+
   /** A code earns its source credit this seldom, so it buys fewer seats than it may send opens. */
   private static final Duration CREDIT_EVERY = Duration.ofSeconds(10);
 
@@ -82,6 +88,9 @@ final class FrontDoor {
 
   /** Each frees the seat of one open that awaits its masks. Any will do for any. */
   private final Queue<Runnable> opening = new ConcurrentLinkedQueue<>();
+
+  /** Admitted opens, the oldest first, from the first that has no answer yet. */
+  private final Queue<Seated> inHand = new ConcurrentLinkedQueue<>();
 
   /** Under its own lock. */
   private final AwaitedPosts posts = new AwaitedPosts();
@@ -263,6 +272,7 @@ final class FrontDoor {
         open.freeSeat().run();
       } else {
         opening.add(open.freeSeat());
+        inHand.add(open);
         entrants.add(open.entrant());
       }
     }
@@ -351,8 +361,20 @@ final class FrontDoor {
   /** As in {@link ServerLoad}. */
   int lineMs() {
     long forRound = work.ask(() -> opens.longestWait(uptime.getAsLong()));
-    long whole = door.state().waitMs() + (forRound >= LINE_AFTER ? forRound : 0);
-    return (int) Math.min(whole, WaitingLine.LONGEST);
+    long inside = Math.max(forRound >= LINE_AFTER ? forRound : 0, longestInHand() - IN_HAND);
+    return (int) Math.min(door.state().waitMs() + inside, WaitingLine.LONGEST);
+  }
+
+  private long longestInHand() {
+    synchronized (inHand) {
+      for (Seated oldest; (oldest = inHand.peek()) != null; inHand.remove()) {
+        HeldRequest waiting = oldest.entrant().waiting();
+        if (!waiting.reply.isDone() && !waiting.hold.hasLeft()) {
+          return uptime.getAsLong() - oldest.since();
+        }
+      }
+      return 0;
+    }
   }
 
   /** Members who wait where the server cannot tell who they are: in the line, or at home. */

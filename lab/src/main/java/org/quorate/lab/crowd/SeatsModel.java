@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.lights.Calling;
 import org.quorate.authority.line.AwaitedPosts;
 import org.quorate.boardclient.addresses.Peer;
+import org.quorate.net.admission.WaitingLine;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.voter.visit.Answer;
@@ -19,6 +20,7 @@ import org.quorate.voter.visit.Ask;
 final class SeatsModel {
   private static final int IDLE_OVER_TICKS = 20;
   private static final int LINE_AFTER = 250;
+  private static final int IN_HAND = 1_000;
   private static final int RENEWED = 500;
   private static final double QUIET = 1 / 3.0;
 
@@ -32,6 +34,7 @@ final class SeatsModel {
   private final Calling calling;
   private final AwaitedPosts posts = new AwaitedPosts();
   private final Queue<HeldCall> opens = new ArrayDeque<>();
+  private final Queue<HeldCall> inHand = new ArrayDeque<>();
   private long admitsBefore = Long.MAX_VALUE;
   private long keptAtHome;
   private long signedAt = -RENEWED;
@@ -118,6 +121,7 @@ final class SeatsModel {
         call.freeSeat.run();
         line.seats.hold();
         admitted.add(call);
+        inHand.add(call);
       }
     }
     return admitted;
@@ -182,7 +186,11 @@ final class SeatsModel {
     idle += (server.idleShare() - idle) / IDLE_OVER_TICKS;
     line.seats.setIdle(idle);
     line.seats.setLatePosts(posts.late(now));
-    int wait = line.waitMs();
+    while (!inHand.isEmpty() && inHand.element().isOver()) {
+      inHand.remove();
+    }
+    int inside = inHand.isEmpty() ? 0 : Math.max(0, now - inHand.element().cameAt - IN_HAND);
+    int wait = Math.min(line.waitMs() + inside, WaitingLine.LONGEST);
     calling.advance(wait, wait == 0 && !isBusy, now);
     List<Integer> silent = server.links.silent();
     if (now - signedAt < RENEWED && (light == null || light.silent().equals(silent))) {
