@@ -11,13 +11,13 @@ A prototype of 340 lines showed that one rule is enough once lights tell her of 
 
 ## How it is built
 
-`client.visit` has no clock, thread or socket. `Task` is the one rule. `SealTask` and `PostTask` say only what she awaits, and whom she asks next. A helper is a try like any other.
+`voter.visit` has no clock, thread or socket. `Task` is the one rule. `SealTask` and `PostTask` say only what she awaits, and whom she asks next. A helper is a try like any other.
 
 Three things run it:
 
 - A played world for one member, with every lie of the lab, lying lights, and a site that withholds, freezes or replays them. It also writes the traces in `testdata/visits`.
-- `quorate crowd SCENARIO --small --with NEW_DOOR`, with the product's line, seats and call. `NO_LIGHTS` takes the lights away. The old door's reports for five scenarios were the same to the byte after the simulator was split for this.
-- The driver in `client.casting`, for the terminal and the drills.
+- `quorate crowd SCENARIO --small`, with the product's line, seats and call. `NO_LIGHTS` takes the lights away. The old door's reports for five scenarios were the same to the byte after the simulator was split for this.
+- The driver in `voter.casting`, for the terminal and the drills.
 
 ## What the prototype's rule lacked
 
@@ -60,12 +60,42 @@ The old door gave 1.0 s and 817 ms there, since it hedges at once. A commit to a
 
 That run came before the last four changes in the first table.
 
+## Leaving a failed sealer sooner
+
+With the old member gone, the p99 of the worst 5 s was still over 1 s when sites froze. Three kinds of member made it: the hasty, those whose sealer missed its ack, and those whose post it held.
+
+| rule | was | is | why it does not feed a crowd |
+|---|---|---|---|
+| A step after Cast | 1.2 s | Twice her sealer's slowest answer, from 0.3 to 1.2 s | A busy sealer was slow at her open too |
+| The second silence | Counted her open before Cast | Counts only opens since Cast | One who casts as she comes still makes two tries |
+| A missed ack | Two more posts | Three hellos, and one post. One post if the lights show her sealer out | The board gets one copy, and none if the ack was only late |
+| A receipt | 1.5 times `board`, and 600 ms at least | 1.25 times, and 400 ms | `board` is already the slowest receipt of a second or two |
+
+The first three were measured together, in the simulator, and with a third try for everyone. The figures are the p99 of the worst 5 s, in ms, for all and for the hasty.
+
+| | before | after |
+|---|---|---|
+| `near-freezes-in-turn`, where all are hasty | 1,035 | 698 |
+| `far-three-paused` | 1,171; 2,765 | 1,020; 1,453 |
+| `far-freezes-in-turn` | 1,170; 2,103 | 1,197; 1,381 |
+
+- **A third try for everyone failed.** A burst of ten times capacity then fell under 90% of the best rate in one 5 s. So only an open before Cast is left out of the count.
+- **What was left in `far-freezes-in-turn` was held posts.** One member in 40 has a post in flight at a site as it stops, so those alone set the p99. That led to the fourth rule.
+- **The same build on real processes,** on 32 quiet cores, one run each: `freezes-in-turn` gave 1,327 ms and a longest wait of 2.4 s, and `rough-evening` 1,211 ms and 2.5 s. The build before gave 3,346 ms and 5.2 s for the first, but its host was slower: its healthy median was 598 ms, against 162.
+- In `freezes-in-turn` the slow members are those of a site that has just stopped. Their second open then lingers for that site's mask, for up to 500 ms, and the board is slow at the same moment. The member's own part is 180 ms.
+
+Two changes were to the servers' lights:
+
+- **Quiet means under a third of the cores.** On separate machines, servers at 1.75 of 4 cores called themselves quiet while their machines were 75% busy. So 864,000 of 2.15 million visits said hello.
+- **A light's line includes how long opens linger,** past 1 s. In `GreedyLiarsDrillTest`'s workload, with twelve cold nodes on four busy cores, members made 388 opens, and with this 254. Counting only the wait for enough masks changed nothing.
+  Neither got a receipt in its 12 s, where 0.6.0 got 21. Those are single runs, and the machine's load varied.
+
 ## What is weaker, or still open
 
 - **With no lights, overload costs more than order.** She allows 3/5 of her wait, but 12 s at most, so that a dead server costs her no more than it did. A line of over 12 s then brings more tries. `full-burst-10` kept 84% of capacity, with 2.4 handshakes a ballot and nobody lost.
-- With no lights, three silent sealers in a row cost 7 s after Cast. After a long outage each costs a gap, so [B1062](bugs/B1062.md) is mended only where there are lights. She also no longer calls a silent server's siblings at once.
-- In an outage she has three requests out, where she had two. To leave a hello would not spare the server its handshake.
-- A page that is asleep or closed for the whole last minute, and had not connected at a peak, has no ticket. She is let in late only by a server that had a line.
+- With no lights, three silent sealers in a row cost 7 s after Cast. After a long outage each costs a gap, so [B1062](bugs/B1062.md) is mended only where there are lights. She calls a silent server's siblings only in her second round ([B2220](bugs/B2220.md)).
+- Held in a proven line she has two requests out at most, as before. With no lights she has three, and up to 15 hellos more in a search, where she had ten in all.
+- A page fetches its ticket when its tab is hidden. One that is closed or stopped without that, for the whole last minute of a peak, has none. She is let in late only by a server that had a line.
 - With no lights, a reader learns of an early close only when she connects.
 - A site that withholds all honest lights but one, in a backlog, gave three liars 49% of the members and not 43%. It could already change the page.
 - On four starved cores with cold JVMs, a drill of 782 ballots had 3.0 connections a visit, against the old door's 2.2. The median wait was 1.6 s against 3.7 s, and the p99 9.5 s for both. Servers that are slow and have no line show no load in their lights. That was one run each, before the changes above.

@@ -8,4 +8,5 @@ State: fixed
 - **Fix:** It allows for those waves (`SearchTime`). A server that answers and cannot seal still costs 12 s, since she calls no siblings then.
 - **Test:** `WaitForMembersTest.serversThatAreSwitchedOffDoNotUseUpHerLimit`: with 29 of 30 off at each of seven authorities, it waits 138 s, and waited 300. `LongestSearchTest` holds the member's real search to that bound.
 - **Cost:** None.
+- **Since [the new member](../new-member.md):** she searches otherwise, and the wait is 192 s ([B2220](B2220.md)).
 - **See also:** [B1301](B1301.md), for a liar or a flood.

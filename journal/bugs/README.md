@@ -475,7 +475,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1050](B1050.md) | An upgrade counts envelopes that the release had cancelled, and refuses a recount | fixed |
 | [B1060](B1060.md) | On a slow uplink, copies of a large ballot crowd each other out | fixed |
 | [B1061](B1061.md) | `status` can pass a stuck board, and sound replicas blame the network for a slow disk | fixed |
-| [B1062](B1062.md) | A member who has waited long can spend over half a minute on three dead authorities | open |
+| [B1062](B1062.md) | A member who has waited long can spend over half a minute on three dead authorities | fixed where there are lights; the rest is B2220 |
 | [B1063](B1063.md) | A lying sealer can put three of a chosen member's shares in escrow | fixed |
 | [B1064](B1064.md) | A block that is damaged in every journal needs a restore, and key files are not checked for rot | fixed |
 | [B1065](B1065.md) | While a counter searches for large totals, it names authorities that have opened as awaited | fixed |
@@ -683,6 +683,10 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2200](B2200.md) | A flood that has not spent its credit counts as a line of members | fixed |
 | [B2201](B2201.md) | Status and the alerts miss the wait at home, and a line that stands still | fixed |
 | [B2202](B2202.md) | After the close, a member who has voted is told only that voting has closed | fixed |
+| [B2220](B2220.md) | With no lights, silent servers cost her many seconds each | open |
+| [B2221](B2221.md) | Two lost requests at Cast show a second mark, and fail an honest device | fixed |
+| [B2222](B2222.md) | In a backlog she waits ten seconds for a server that has stopped | fixed |
+| [B2223](B2223.md) | Three authorities with late masks cost a full service 40% of its receipts | fixed |
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
 | [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
 | [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |

@@ -183,7 +183,9 @@ class PostingTest extends ClientFixture {
     CompletableFuture<Verdict> post = client.over(counting).post(0, ballot, 5);
     eventually(
         "four replicas",
-        () -> hers().filter(call -> !call.toAuthority()).map(Cluster.Call::node).distinct().count() >= 4);
+        () ->
+            hers().filter(call -> !call.toAuthority()).map(Cluster.Call::node).distinct().count()
+                >= 4);
     assertEquals(5, hers("/ballots").getFirst().node());
     assertEquals(2, most.get());
     client.close();
