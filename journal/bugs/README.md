@@ -687,6 +687,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2221](B2221.md) | Two lost requests at Cast show a second mark, and fail an honest device | fixed |
 | [B2222](B2222.md) | In a backlog she waits ten seconds for a server that has stopped | fixed |
 | [B2223](B2223.md) | Three authorities with late masks cost a full service 40% of its receipts | fixed |
+| [B2240](B2240.md) | At a peak, a look-up that misses is never made again | fixed |
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
 | [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
 | [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |
