@@ -111,7 +111,7 @@ final class MakeVisitTraces {
       her.receiver =
           request -> {
             if (request.ask instanceof Ask.Respond
-                && her.count(Ask.Respond.class) <= 3 * (seed - DRAWN)) {
+                && her.count(Ask.Respond.class) <= 3L * (seed - DRAWN)) {
               her.lose(request);
             } else {
               her.nodes.receive(request);
