@@ -2,10 +2,12 @@ package org.quorate.operations;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.quorate.base.Futures;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.net.Endpoint;
@@ -25,7 +27,7 @@ public final class CastNames {
   private CastNames() {}
 
   /** Blocks. Gives a sentence for each server that offers a second name and is not found there. */
-  public static List<String> faults(Manifest manifest, Network network) {
+  public static List<String> faults(Manifest manifest, Network network) throws IOException {
     AddressBook book = Directory.books(network, manifest.definition()).get();
     List<CompletableFuture<List<String>>> checks =
         IntStream.rangeClosed(1, manifest.parameters().authorities())
@@ -33,7 +35,10 @@ public final class CastNames {
             .flatMap(j -> book.servers(j).stream())
             .map(server -> check(manifest, network, book.place(server)))
             .toList();
-    return checks.stream().flatMap(check -> check.join().stream()).toList();
+    Futures.awaitAll(checks, TIMEOUT.multipliedBy(3));
+    return checks.stream()
+        .flatMap(check -> Futures.answer(check).orElse(List.of()).stream())
+        .toList();
   }
 
   /** A server that gives no light at its first name is left to the other checks. */
