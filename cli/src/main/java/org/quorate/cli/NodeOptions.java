@@ -41,7 +41,7 @@ final class NodeOptions {
       })
   private List<String> listen = new ArrayList<>();
 
-  @Mixin ServerOptions server;
+  @Mixin ServerOptions server = new ServerOptions();
 
   interface Starter {
     AutoCloseable start(Network network) throws IOException;
