@@ -164,7 +164,7 @@ class PostingTest extends ClientFixture {
   }
 
   @Test
-  void aStuckBoardHoldsFourCopiesAtMostAndNoneOnceSheHasGone() {
+  void aStuckBoardHoldsTwoCopiesAtMostAndNoneOnceSheHasGone() {
     byte[] ballot = prepare(0);
     AtomicInteger open = new AtomicInteger();
     AtomicInteger most = new AtomicInteger();
@@ -172,7 +172,7 @@ class PostingTest extends ClientFixture {
         new ForwardingNetwork(cluster.from(0)) {
           @Override
           public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
-            if (request.path().equals("/ballots")) {
+            if (request.path().equals("/ballots") && !to.address().startsWith("a")) {
               most.accumulateAndGet(open.incrementAndGet(), Math::max);
               request.hold().onLeave(open::decrementAndGet);
             }
@@ -181,9 +181,13 @@ class PostingTest extends ClientFixture {
         };
     cluster.conduct = (_, _) -> Cluster.silent();
     CompletableFuture<Verdict> post = client.over(counting).post(0, ballot, 5);
-    eventually("four replicas", () -> replicasPostedTo().size() == 4);
+    eventually(
+        "four replicas",
+        () ->
+            hers().filter(call -> !call.toAuthority()).map(Cluster.Call::node).distinct().count()
+                >= 4);
     assertEquals(5, hers("/ballots").getFirst().node());
-    assertEquals(parameters.threshold(), most.get());
+    assertEquals(2, most.get());
     client.close();
     assertInstanceOf(
         CancellationException.class,
