@@ -31,7 +31,7 @@ class SiteTest {
       assertTrue(html.contains("data-election=\"" + manifest.idHex() + "\""));
       assertTrue(
           html.matches(
-              "(?s).*connect-src 'self'( https://(cast.a|a|r)[1-7]:1| https://a7:2){22};.*"),
+              "(?s).*connect-src 'self'( https://(cast.a|a|r)[1-7]:1| https://(cast.)?a7:2){23};.*"),
           html);
       assertFalse(html.contains("{{"));
       assertTrue(html.contains("child-src 'self'"), "Safari 15.4 starts no worker without it");
