@@ -36,7 +36,8 @@ A hosted node's address is `host:port/v1/LABEL`. The label is 32 digits of the v
 | One TLS key for the organisation, and paths | Fewer connections | Each vote's key file would hold a key of all the others. An authority and a replica would share a pin |
 | A host name for each vote | Browsers could be told apart before the handshake | Needs wildcard DNS and a wildcard certificate |
 
-**The line.** The port has one door, which only paces handshakes. No caller counts as having waited there, so each open then waits in its own vote's line, whose seats follow that vote's speed.
+**The line.** The port has one door, which only paces handshakes. That gives nobody a turn, so each open then waits in its own vote's line, whose seats follow that vote's speed.
+A wait at the port does count in each vote's light and for its grace period, or another vote's crowd could make a member late. A vote's members earn their networks credit at the port.
 A crowd or a stalled board thus fills its own vote's line. Votes have their own arithmetic threads, so the kernel shares the cores between the busy ones. What they do share is the handshakes, first come first served, and the process's sockets and heap.
 
 ## Each vote's own keys
@@ -63,10 +64,11 @@ Steps 3 to 5 are `SetUp`'s, unchanged. Consent is the operator's command for one
 | The partners, by their whole lines | seat a stranger, or give a partner another name, address or key |
 | The least threshold: by default a majority of the listed authorities | pick the two partners who would collude |
 | At least 3(t − 1) + 1 replicas | let a group that is too small to read ballots fork the board |
+| The usual `minimum_turnout` and `minimum_group`, or more | close after one ballot, and read it in the result |
 | The most members, votes at once, and days until erasing | fill the machine, or keep secrets alive for years |
 
 No request, by rule or by hand, may have one key, address or name twice in a role, or under two lines. Only people can tell that two installations are one organisation, which is why partners are listed by the operator.
-Under a rule an organiser can hold any vote that she likes among those partners, unseen, with a roll of her own making. She could always invent members, as the registrar. She gains no way to read a ballot.
+Under a rule an organiser can hold any vote that she likes among those partners, unseen, with a roll of her own making. She could always invent members, as the registrar, and so isolate a voter. What is new is that no operator sees her sections and weights first.
 
 ## Crashes
 
@@ -89,15 +91,34 @@ So **a vote sleeps by closing its nodes, and wakes by starting them.** That is a
 
 | a vote is awake | since |
 |---|---|
-| For ten minutes after a request from a member or a command, which is held until the node listens | She opens her link well before she casts |
+| For ten minutes after a request from a member or a command, which is held until the node is ready, or for 5 s | She opens her link well before she casts |
 | For as long as a partner says that *it* has had such a request. It says so every few seconds | Nodes' own chatter must not count, or none would sleep. A host that restarts is woken again |
-| After the set-up, and around the opening and the close | The board begins, closes and counts with nobody asking |
+| After the set-up, and from just before the close until its counter has the result | The board begins, closes and counts with nobody asking |
 | Once a day until the close, at a time that follows from its id | Disks are scrubbed, and a replica that was away catches up |
 
-`/health`, `/metrics` and the lights wake nothing. A finished vote is just asleep: a reader of its record or a receipt wakes its replicas. Sleep never decides anything: the worst that a wrong lease does is to look like a crash.
+`/health` and the lights wake nothing. A finished vote is just asleep: a reader of its record or a receipt wakes its replicas. Sleep never decides anything: the worst that a wrong lease does is to look like a crash.
 Anyone who knows the votes' addresses can keep them all awake, so a machine must have the memory for that.
+
+Two first guesses were wrong:
+
+- A request was held only until the node listened. `quorate mirror` on a finished vote then failed with 503, since a replica listens before it has heard a quorum.
+- A lease ran from the request alone. With a lease of 5 s and ten cold processes on four cores, votes fell asleep while they were starting, again and again. A held request now renews the lease.
 
 ## One vote's trouble
 
 What would end a process for one election (a failed sync, a conflict with its own log, a dead thread) cuts that vote's network at once, so that nothing more is confirmed. The host closes its nodes, records why, and tries again later.
 A folder that does not open is reported, and the others start. A halt or a fork is already the node's own state. A vote that outgrows the operator's disk quota is stopped in the same way. An exhausted heap still ends the process.
+
+## What remains
+
+| | what, and where to begin |
+|---|---|
+| 1 | **Many votes awake at once.** An awake node keeps all its timers, pings and threads, and every wake makes its own handshakes. Nothing limits how many votes wake together, and a stranger can wake them all. Ten cold hosts on four busy cores gave no receipt in five minutes when ten votes woke at once. Wake votes in turn, slow a quiet node's timers, and share the pools |
+| 2 | **The targets with ten organisations on a quiet machine,** and one busy election beside the others, which is not measured at all. `HostBenchmark` does the first |
+| 3 | **A desk for many votes,** which also serves their sites, and "Hold a run-off". A desk's own polling keeps its vote awake |
+| 4 | **The operator's page,** and approving a later close there. `OrganiserCall.Step` is where an organiser's signed request to extend belongs |
+| 5 | Withdrawing a request. One that is replaced or declined elsewhere counts against `--most-votes` until its day of erasing. Deleting old records, and erasing by hand when there is no result |
+| 6 | A drill with real kills, whose record of clients' requests across several votes is checked. `InterruptedSetUpTest` only takes files away, and the other tests stop hosts in order. No test gives one vote another's ticket, mask or amendment, or has a crowd, a halt or a fork beside a healthy vote |
+| 7 | Each node sizes its sessions and its peers' buffers for the whole heap, so several busy votes can fill it. A node's log lines do not name its vote, and its own metrics are not served |
+| 8 | `quorate demo --serve`, a trial from the installed package, two registrars, a change of address, and guides that begin with this way. The unit for systemd has not been run |
+| 9 | An attempt to break this design by someone who did not write it |
