@@ -61,7 +61,8 @@ public final class SharedPort implements Handler {
       if (now.door() != null) {
         now.door().standBehind(door);
       }
-      options = now;
+      // The door would keep its whole node in memory, after that has stopped.
+      options = now.behind(null);
     }
 
     ListenOptions options() {
