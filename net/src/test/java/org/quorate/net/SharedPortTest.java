@@ -94,6 +94,7 @@ class SharedPortTest {
     Door own = Door.plain(1, network::after);
     guests.getFirst().update(ListenOptions.open(at("1"), one, 16).behind(own));
     assertEquals(0, own.state().keptWaiting());
+    assertTrue(guests.getFirst().options().door() == null, "it keeps a stopped node in memory");
     Door.Turn neverEnds =
         new Door.Turn() {
           @Override
