@@ -4,7 +4,14 @@ import { request } from "node:https";
 import { Readable } from "node:stream";
 import { Client } from "../../src/client/client.ts";
 import { readAnswer } from "../../src/client/held-answer.ts";
-import { type Call, type Network, NO_REPLY, type Reply } from "../../src/client/network.ts";
+import {
+  type Call,
+  MIRROR,
+  type Network,
+  NO_REPLY,
+  type Reply,
+  replyOf,
+} from "../../src/client/network.ts";
 import { at } from "../../src/protocol/bytes.ts";
 import { type Manifest, readManifest } from "../../src/protocol/manifest.ts";
 import type { Cluster } from "./cluster.ts";
@@ -21,15 +28,17 @@ export function nodeNetwork(cluster: Cluster): Network {
   return ({ address, path, body, timeout, signal, onBeat = () => {} }) =>
     new Promise((give) => {
       const options = { ca, signal, timeout, agent: false, method: body ? "POST" : "GET" };
-      const sent = request(`https://${address}${path}`, options, (response) => {
+      // To the doorman it is no browser, and to a server it is a member.
+      const isNamed = address.startsWith("localhost");
+      const named = isNamed && { servername: "member.quorate.invalid", rejectUnauthorized: false };
+      const sent = request(`https://${address}${path}`, { ...options, ...named }, (response) => {
         const head = { status: response.statusCode, headers: response.headers as HeadersInit };
         readAnswer(
           new Response(Readable.toWeb(response) as ReadableStream, head),
           1 << 20,
           onBeat,
         ).then(
-          ({ headers, ...answer }) =>
-            give({ ...answer, isText: /^text/.test(headers.get("content-type") ?? "") }),
+          (answer) => give(replyOf(answer)),
           () => give(NO_REPLY),
         );
       });
@@ -52,7 +61,7 @@ export async function amend(cluster: Cluster, ...pairs: number[]): Promise<void>
 export const manifestOf = (cluster: Cluster): Manifest =>
   readManifest(Uint8Array.from(readFileSync(cluster.path("site", "manifest"))), cluster.id);
 
-/** A member who has just arrived. `ready` is when a sealer has greeted her. */
+/** A member who has just arrived, at a site with no lights. `ready` is when a sealer has greeted her. */
 export function arrive(
   cluster: Cluster,
   member: number,
@@ -62,8 +71,10 @@ export function arrive(
   const calls: Call[] = [];
   const send = nodeNetwork(cluster);
   const network: Network = (call) => {
+    if (call.address === MIRROR) return Promise.resolve({ ...NO_REPLY, status: 404 });
     calls.push(call);
-    return meddle(call, send);
+    // After an open's ack she would allow a fixed time, whatever her link.
+    return meddle(call, (it) => send(it.path === "/open" ? { ...it, onBeat() {} } : it));
   };
   const client = new Client(manifest, network, ROUND_TRIP);
   let onReady = () => {};
@@ -81,8 +92,9 @@ export function arrive(
     client,
     ready,
     sent: (step: string) => calls.filter(({ path }) => path.includes(step)),
-    /** Gives the verdict's kind, and the ballot in hex. */
+    /** Casts once she is greeted. Gives the verdict's kind, and the ballot in hex. */
     async cast(answers: boolean[]) {
+      await Promise.race([ready, made]);
       client.cast(answers);
       const ballot = await made;
       if ("kind" in ballot) return { kind: ballot.kind, ballot: "" };

@@ -19,7 +19,6 @@ import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
@@ -56,7 +55,7 @@ class DeskPrepareTest extends ServedDeskFixture {
   }
 
   /** Presses a button, and returns its page once the step has ended or asks. */
-  private static String press(DeskVisitor visitor, String page, String action, String... typed)
+  static String press(DeskVisitor visitor, String page, String action, String... typed)
       throws Exception {
     String path = "/prepare/" + page;
     visitor.get(path);
@@ -151,9 +150,7 @@ class DeskPrepareTest extends ServedDeskFixture {
       relay.start();
       small = new SmallElection(dir, "minimum_turnout = 2");
       PathUtils.deleteDirectory(small.election);
-      try (var _ = NewDoor.turnedOn()) {
-        start();
-      }
+      start();
       DeskVisitor organiser = as("organiser");
       draft(organiser);
       press(organiser, "setup", "coordinate");

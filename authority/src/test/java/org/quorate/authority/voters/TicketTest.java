@@ -1,6 +1,7 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Duration;
@@ -36,7 +37,7 @@ class TicketTest extends ClientFixture {
   }
 
   @Test
-  void aMemberWhoseClockIsSlowBelievesFourLateTicketsAndWaitsInLine() {
+  void aMemberWhoseClockIsSlowBelievesFourAuthoritiesAndKeepsTrying() {
     cluster.clock.now = Parties.CLOSES;
     CompletableFuture<Boolean> toldLate = new CompletableFuture<>();
     Observer observer =
@@ -48,7 +49,7 @@ class TicketTest extends ClientFixture {
     Visit visit = arriveAt(1, 5, Duration.ZERO, observer);
     var _ = visit.review(Parties.answers());
     toldLate.join();
-    eventually("four greeters", () -> hers("/hello").size() >= 4);
+    assertTrue(hers().map(Cluster.Call::node).distinct().count() >= 4);
     cluster.clock.now = Parties.OPENS;
     assertAllFresh(receipt(visit));
   }
@@ -60,6 +61,18 @@ class TicketTest extends ClientFixture {
   /** Authority 1 greets member 5 with this ticket. */
   private void readsPastTheDeadline(Ticket lie) {
     CompletableFuture<Boolean> honestlyGreeted = new CompletableFuture<>();
+    Observer observer =
+        new Observer() {
+          @Override
+          public void delayed(Delay delay, int quote) {}
+
+          @Override
+          public void greeted(Ticket ticket) {
+            if (ticket.authority() != 1) {
+              honestlyGreeted.complete(true);
+            }
+          }
+        };
     cluster.conduct =
         (call, honest) -> {
           if (!call.is("/hello")) {
@@ -67,9 +80,9 @@ class TicketTest extends ClientFixture {
           }
           return call.node() == 1
               ? Response.ok(new Greeting(lie, List.of(), new byte[0]).encode()).now()
-              : honest.get().whenComplete((_, _) -> honestlyGreeted.complete(true));
+              : honest.get();
         };
-    Visit visit = arriveAt(1, 5, Duration.ofMillis(250), Observer.NONE);
+    Visit visit = arriveAt(1, 5, Duration.ofMillis(250), observer);
     eventually("an honest greeting", honestlyGreeted::isDone);
     cluster.clock.now = Parties.CLOSES;
     assertAllFresh(receipt(visit));

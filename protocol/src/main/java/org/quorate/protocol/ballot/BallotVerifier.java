@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
@@ -31,15 +34,17 @@ public final class BallotVerifier {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /**
-   * A run is first tried as one sum. After one that fails, so many times as many ballots are
-   * screened first, which bounds the work that bad ballots can waste.
+   * A run is first tried as one sum. After one with a bad ballot, so many times as many ballots are
+   * screened first, so a flood is screened throughout. Screening adds about an eighth to a run, so
+   * for this long it costs as much as the wasted sum did.
    */
-  private static final int SCREENED_PER_WASTED = 64;
+  private static final int SCREENED_PER_WASTED = 8;
 
-  private record Decoded(
-      MemberMessage.Message<Ballot> sent, Point memberKey, BallotChecks.Statement statement) {}
+  private record Sent(MemberMessage.Message<Ballot> message, @Nullable BallotRoots roots) {}
 
-  /** The signatures are the seal, each fresh slot's, and hers unless it has been checked. */
+  private record Decoded(Sent sent, Point memberKey, BallotChecks.Statement statement) {}
+
+  /** The signatures are the seal, each fresh slot's, and hers. */
   private record Prepared(
       Point memberKey, BallotChecks.Statement statement, List<Schnorr.Equation> signatures) {
     void addAll(MultiScalar sum) {
@@ -78,48 +83,62 @@ public final class BallotVerifier {
    * of kind {@link Refusal#UNAUTHENTICATED} was cheap to find, and may come from anyone.
    */
   public List<Result<VerifiedBallot>> verify(List<byte[]> entries) {
+    return verify(entries, _ -> null);
+  }
+
+  /** The same, using each entry's roots where they are true, and filling them in where not. */
+  public List<Result<VerifiedBallot>> verify(
+      List<byte[]> entries, IntFunction<@Nullable BallotRoots> roots) {
     List<Result<VerifiedBallot>> verdicts = new ArrayList<>(entries.size());
     for (int from = 0; from < entries.size(); from += MAX_BALLOTS_AT_ONCE) {
       int to = Math.min(entries.size(), from + MAX_BALLOTS_AT_ONCE);
-      verdicts.addAll(verifyRun(StagedBatch.of(entries.subList(from, to)).each(this::parse)));
+      StagedBatch<Integer> run = StagedBatch.of(IntStream.range(from, to).boxed().toList());
+      verdicts.addAll(verifyRun(run.each(i -> new Sent(parse(entries.get(i)), roots.apply(i)))));
     }
     return verdicts;
   }
 
-  private List<Result<VerifiedBallot>> verifyRun(StagedBatch<MemberMessage.Message<Ballot>> run) {
+  private List<Result<VerifiedBallot>> verifyRun(StagedBatch<Sent> run) {
     int size = run.left().size();
     if (toScreen.getAndUpdate(left -> Math.max(0, left - size)) == 0) {
-      StagedBatch<Prepared> all = prepare(run, true);
+      StagedBatch<Prepared> all = prepare(run);
       if (all.left().size() == size && !fails(sum -> all.left().forEach(b -> b.addAll(sum)))) {
         return all.each(Prepared::verified).results();
       }
-      toScreen.addAndGet(SCREENED_PER_WASTED * size);
     }
-    return prepare(screen(run), false)
-        .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
-        .each(Prepared::verified)
-        .results();
+    StagedBatch<Prepared> valid =
+        prepare(screen(run))
+            .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)));
+    if (valid.left().size() < size) {
+      toScreen.accumulateAndGet(SCREENED_PER_WASTED * size, Math::max);
+    }
+    return valid.each(Prepared::verified).results();
   }
 
   /**
    * Checks the members' signatures alone, so that a flood from outsiders costs no more than that.
    */
-  private StagedBatch<MemberMessage.Message<Ballot>> screen(
-      StagedBatch<MemberMessage.Message<Ballot>> run) {
+  private StagedBatch<Sent> screen(StagedBatch<Sent> run) {
     return MemberMessage.check(
             manifest,
             files,
             Label.BALLOT,
-            run.each(sent -> new MemberMessage.Message<>(sent.member(), sent.bytes(), sent)),
+            run.each(
+                sent ->
+                    new MemberMessage.Message<>(sent.message.member(), sent.message.bytes(), sent)),
             () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
         .each(MemberMessage.Checked::item);
   }
 
-  private StagedBatch<Prepared> prepare(
-      StagedBatch<MemberMessage.Message<Ballot>> run, boolean withHerSignature) {
-    return run.decode(this::points, this::decoded)
+  private StagedBatch<Prepared> prepare(StagedBatch<Sent> run) {
+    return run.pooled(
+            sent -> points(sent.message),
+            sent -> sent.roots == null ? null : sent.roots.points(),
+            StagedBatch::decodeAll,
+            (sent, points) -> decoded(sent, points.stream().map(Result::value).toList()))
         .pooled(
-            decoded -> claims(decoded, withHerSignature),
+            this::claims,
+            decoded -> decoded.sent.roots == null ? null : decoded.sent.roots.nonces(),
             MemberMessage::prepare,
             BallotVerifier::prepared);
   }
@@ -145,7 +164,7 @@ public final class BallotVerifier {
     return points;
   }
 
-  private Decoded decoded(MemberMessage.Message<Ballot> sent, List<Point> points) {
+  private Decoded decoded(Sent sent, List<Point> points) {
     int own = points.size() - 2;
     if (points.get(own).isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
@@ -154,10 +173,10 @@ public final class BallotVerifier {
       throw Refusal.MALFORMED.because("the member's key is the identity");
     }
     return new Decoded(
-        sent, points.getLast(), checks.statement(sent.content(), points.subList(0, own)));
+        sent, points.getLast(), checks.statement(sent.message.content(), points.subList(0, own)));
   }
 
-  private List<Schnorr.Claim> claims(Decoded decoded, boolean withHers) {
+  private List<Schnorr.Claim> claims(Decoded decoded) {
     Ballot ballot = decoded.statement.ballot();
     List<Schnorr.Claim> claims = new ArrayList<>(2 + ballot.slots().size());
     claims.add(decoded.statement.seal(manifest));
@@ -166,9 +185,8 @@ public final class BallotVerifier {
         claims.add(slot.claim(manifest, ballot.name(), j));
       }
     }
-    if (withHers) {
-      claims.add(decoded.sent.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
-    }
+    claims.add(
+        decoded.sent.message.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
     return claims;
   }
 

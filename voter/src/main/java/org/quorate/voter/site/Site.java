@@ -2,6 +2,7 @@ package org.quorate.voter.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.samskivert.mustache.Template;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,8 +22,9 @@ import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Endpoints;
-import org.quorate.election.SafeText;
+import org.quorate.election.BrowserAddress;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Entrance;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
@@ -39,6 +41,9 @@ public final class Site {
 
   /** What may stand in a policy and in an HTML attribute without quoting. */
   private static final Pattern PLAIN_ADDRESS = Pattern.compile("[A-Za-z0-9.-]+:[0-9]+");
+
+  /** A server at such an address has no second name. */
+  private static final Pattern NUMBERED_ADDRESS = Pattern.compile("[0-9.]+:[0-9]+");
 
   /** The slots that explanations change, and the only values that they can have in a page. */
   private static final Map<String, Pattern> BY_EXPLANATIONS =
@@ -78,7 +83,7 @@ public final class Site {
     // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
     CRC32C edition = new CRC32C();
     files.values().forEach(edition::update);
-    languages.getFirst().texts().forEach((key, text) -> slots.put(key, SafeText.html(text)));
+    slots.putAll(languages.getFirst().texts());
     String preload = text("preload.js");
     slots.putAll(
         Map.of(
@@ -93,7 +98,7 @@ public final class Site {
     files.putAll(pages(slots));
   }
 
-  private Site(Site members, Map<String, String> kinds) throws IOException {
+  private Site(Site members, Map<String, String> kinds) {
     this.kinds = kinds;
     slots.putAll(members.slots);
     files.putAll(members.files);
@@ -106,12 +111,13 @@ public final class Site {
     return new Site(this, Map.of("index.html", "checker"));
   }
 
-  private Map<String, byte[]> pages(Map<String, String> slots) throws IOException {
+  private Map<String, byte[]> pages(Map<String, String> slots) {
     Map<String, byte[]> pages = new HashMap<>();
+    Template template = HtmlFile.template(Site.class, "page");
     Map<String, String> own = new HashMap<>(slots);
     for (var page : kinds.entrySet()) {
       own.put("page", page.getValue());
-      pages.put(page.getKey(), HtmlTemplate.fill(text("page.html"), own).getBytes(UTF_8));
+      pages.put(page.getKey(), template.execute(own).getBytes(UTF_8));
     }
     return pages;
   }
@@ -127,14 +133,20 @@ public final class Site {
       throws IOException {
     Set<String> origins = new TreeSet<>();
     for (Endpoint node : nodes(manifest.definition())) {
-      if (!PLAIN_ADDRESS.matcher(node.address()).matches()) {
+      String origin = BrowserAddress.origin(node.address());
+      if (!PLAIN_ADDRESS.matcher(origin).matches()) {
         throw new IllegalArgumentException(
             "pages cannot be limited to the address "
                 + node.address()
                 + "; give that node a host name in the election file");
       }
-      origins.add(" https://" + node.address());
+      origins.add(" https://" + origin);
     }
+    manifest.definition().authorities().stream()
+        .flatMap(authority -> authority.servers().stream())
+        .map(BrowserAddress::origin)
+        .filter(address -> !NUMBERED_ADDRESS.matcher(address).matches())
+        .forEach(address -> origins.add(" https://" + Entrance.CAST_PREFIX + address));
     List<SiteLanguage> languages =
         SiteLanguage.all(manifest.definition(), translations, explanations);
     return new Site(manifest, languages, "", String.join("", origins));

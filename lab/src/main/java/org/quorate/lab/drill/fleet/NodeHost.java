@@ -131,6 +131,7 @@ public final class NodeHost {
       exchange.trace(
           new Tracer.Machine(
               host.name(),
+              false,
               Cores.ANY,
               jvms.milestones,
               jvms.logs,

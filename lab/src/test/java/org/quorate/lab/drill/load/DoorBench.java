@@ -12,13 +12,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
-import org.quorate.base.NewDoor;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.boardclient.lights.LightReader;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.drill.distance.Distance;
+import org.quorate.lab.drill.lean.OpenDevice;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.StandInBoard;
 import org.quorate.net.ClientScope;
@@ -69,13 +69,11 @@ final class DoorBench {
     this.election = election;
     Manifest manifest = election.folder().manifest();
     StandInBoard _ = new StandInBoard(election, HttpNetwork.client(1));
-    shared = new VotingClient(manifest, network, 2, new SampledVoter(manifest, m -> m % 32 == 0));
+    shared = new VotingClient(manifest, network, 2).computingBy(new OpenDevice(manifest));
     Files.createDirectories(site);
-    if (NewDoor.isOn()) {
-      var _ =
-          LightFeed.start(
-              manifest, Directory.of(HttpNetwork.client(1), manifest), LightFeed.folder(site));
-    }
+    var _ =
+        LightFeed.start(
+            manifest, Directory.of(HttpNetwork.client(1), manifest), LightFeed.folder(site));
     lights = new CachingHost(SiteLights.of(LightReader.at(manifest, site.toString())));
   }
 
