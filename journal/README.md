@@ -106,6 +106,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
 | [the-board-short-of-cpu](the-board-short-of-cpu.md) | Who verifies when replicas are full, why sealers keep their near replica, and the fixed cost of a batch |
 | [fewer-rounds](fewer-rounds.md) | A slower pace that cuts a busy board's CPU, and what many workers cost |
+| [workers-on-duty](workers-on-duty.md) | Why a replica names who makes batches, and what each length of the beat costs |
 | [the-boards-cost](the-boards-cost.md) | Why the replicas' and counters' CPU did not halve, how the beat and the pace fit, and a cold restart at Kestrel's size |
 | [work-that-workers-need-not-do](work-that-workers-need-not-do.md) | Spreading the verifying evenly, and polling less |
 | [ordering-without-certificates](ordering-without-certificates.md) | Two hops saved for more CPU: built, measured and reverted |
@@ -155,6 +156,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [voting-in-a-browser](voting-in-a-browser.md) | The voter's side in a page, with never a second ballot |
 | [the-twin](the-twin.md) | How the page is held to the decisions of Java's member, and where it differs |
 | [one-device](one-device.md) | Double taps, second tabs, shared devices, and who posts a saved ballot |
+| [page-at-the-front-door](page-at-the-front-door.md) | Cast before the look-up, the second name, the hours with no lights, and three engines' connections |
 | [what-she-is-told](what-she-is-told.md) | One function from evidence to what a member is told, and how tabs tell each other |
 | [page-on-a-phone](page-on-a-phone.md) | What runs in the worker, how a slow phone is timed, and what keeps version 3 quick there |
 | [site-after-the-close](site-after-the-close.md) | Showing the result and checking receipts once the nodes are off |

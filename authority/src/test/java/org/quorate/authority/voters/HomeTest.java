@@ -116,7 +116,7 @@ class HomeTest extends ClientFixture {
     Set<Integer> silent = ConcurrentHashMap.newKeySet();
     cluster.conduct =
         (call, honest) -> {
-          if (call.is("/hello/") && silent.size() < 3) {
+          if ((call.is("/hello/") || call.is("/open")) && silent.size() < 3) {
             silent.add(call.node());
           }
           return call.isTo(silent) ? Cluster.silent() : honest.get();
