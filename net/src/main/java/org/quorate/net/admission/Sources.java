@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.net.admission.WaitingLine.Waiter;
 
 /**
- * Those who wait in a line, by the network that they come from. Each seat or hang-up costs a source one
- * credit, and each member whom it brings earns it many. So an employer's one address stays in
+ * Those who wait in a line, by the network that they come from. Each seat or hang-up costs a source
+ * one credit, and each member whom it brings earns it many. So an employer's one address stays in
  * credit however many members it has, and a flood's addresses run out.
  */
 final class Sources<T> {
