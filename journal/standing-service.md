@@ -99,10 +99,13 @@ So **a vote sleeps by closing its nodes, and wakes by starting them.** That is a
 `/health` and the lights wake nothing. A finished vote is just asleep: a reader of its record or a receipt wakes its replicas. Sleep never decides anything: the worst that a wrong lease does is to look like a crash.
 Anyone who knows the votes' addresses can keep them all awake, so a machine must have the memory for that.
 
-Two first guesses were wrong:
+Three first guesses were wrong:
 
 - A request was held only until the node listened. `quorate mirror` on a finished vote then failed with 503, since a replica listens before it has heard a quorum.
 - A lease ran from the request alone. With a lease of 5 s and ten cold processes on four cores, votes fell asleep while they were starting, again and again. A held request now renews the lease.
+- Closing a node seemed enough to free it. A heap histogram showed 203 authorities after 203 votes had gone to sleep, with their secrets: the port kept each one's door. That was 1.2 MB a vote, and is now 0.08.
+
+[Performance](../docs/performance.md#standing-services) has the figures. Sleep is what meets the aim for idle CPU: 20 votes awake took 1.2 cores, and 200 asleep 0.002. A profile of one awake vote had no one cause, but compiling, pings and probes.
 
 ## One vote's trouble
 

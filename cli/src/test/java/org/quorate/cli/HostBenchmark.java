@@ -271,12 +271,14 @@ final class HostBenchmark {
         new ProcessBuilder(jcmd.toString(), "" + first.pid(), "GC.class_histogram").start();
     String heap = new String(histogram.getInputStream().readAllBytes(), UTF_8);
     Files.writeString(dir.resolve(when.replace(' ', '-') + ".heap"), heap);
+    // The collector leaves gaps in the heap, which the histogram counts as objects.
+    long gaps = heap.contains("FillerElement") ? number(heap, "(\\d+)\\s+\\S+FillerElement") : 0;
     say(
         "%s: %.4f cores, %d MB resident, %.1f MB of live heap, %d threads",
         when,
         cores,
         number(status, "VmRSS:\\s+(\\d+)") / 1000,
-        number(heap, "Total\\s+\\d+\\s+(\\d+)") / 1e6,
+        (number(heap, "Total\\s+\\d+\\s+(\\d+)") - gaps) / 1e6,
         number(status, "Threads:\\s+(\\d+)"));
   }
 
