@@ -80,7 +80,7 @@ The first three were measured together, in the simulator, and with a third try f
 | `far-freezes-in-turn` | 1,170; 2,103 | 1,197; 1,381 |
 
 - **A third try for everyone failed.** A burst of ten times capacity then fell under 90% of the best rate in one 5 s. So only an open before Cast is left out of the count.
-- **What was left in `far-freezes-in-turn` was held posts.** One member in 40 has a post in flight at a site as it stops, so those alone set the p99. That led to the fourth rule.
+- **What was left in `far-freezes-in-turn` was held posts.** One member in 40 has a post in flight at a site as it stops, so those alone set the p99. That led to the fourth rule. With it, and the later changes to the lights, that scenario gives 1,000 ms and `far-three-paused` 970.
 - **The same build on real processes,** on 32 quiet cores, one run each: `freezes-in-turn` gave 1,327 ms and a longest wait of 2.4 s, and `rough-evening` 1,211 ms and 2.5 s. The build before gave 3,346 ms and 5.2 s for the first, but its host was slower: its healthy median was 598 ms, against 162.
 - In `freezes-in-turn` the slow members are those of a site that has just stopped. Their second open then lingers for that site's mask, for up to 500 ms, and the board is slow at the same moment. The member's own part is 180 ms.
 
@@ -96,6 +96,7 @@ Two changes were to the servers' lights:
 - With no lights, three silent sealers in a row cost 7 s after Cast. After a long outage each costs a gap, so [B1062](bugs/B1062.md) is mended only where there are lights. She calls a silent server's siblings only in her second round ([B2220](bugs/B2220.md)).
 - Held in a proven line she has two requests out at most, as before. With no lights she has three, and up to 15 hellos more in a search, where she had ten in all.
 - A page fetches its ticket when its tab is hidden. One that is closed or stopped without that, for the whole last minute of a peak, has none. She is let in late only by a server that had a line.
-- With no lights, a reader learns of an early close only when she connects.
+- With no lights, a reader learns of an early close only when she connects. The page says hello now and then for that.
+- **A close in a backlog reaches the last member later:** after 57 s in `close-in-backlog`, where the old door took 18 s. Each member at home needs a handshake for the proof. Why it takes so long was not traced.
 - A site that withholds all honest lights but one, in a backlog, gave three liars 49% of the members and not 43%. It could already change the page.
 - On four starved cores with cold JVMs, a drill of 782 ballots had 3.0 connections a visit, against the old door's 2.2. The median wait was 1.6 s against 3.7 s, and the p99 9.5 s for both. Servers that are slow and have no line show no load in their lights. That was one run each, before the changes above.
