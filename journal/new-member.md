@@ -97,6 +97,7 @@ Two changes were to the servers' lights:
 - Held in a proven line she has two requests out at most, as before. With no lights she has three, and up to 15 hellos more in a search, where she had ten in all.
 - A page fetches its ticket when its tab is hidden. One that is closed or stopped without that, for the whole last minute of a peak, has none. She is let in late only by a server that had a line.
 - With no lights, a reader learns of an early close only when she connects. The page says hello now and then for that.
+- Three sealers that hold posts cost 1.9 s at the p99 in `lie-holds-posts`, where the old member took 696 ms, since she now asks them one at a time. In `sites-fail-no-review` the first 5 s cost 2.8 s, against 2.0 s.
 - **A close in a backlog reaches the last member later:** after 57 s in `close-in-backlog`, where the old door took 18 s. Each member at home needs a handshake for the proof. Why it takes so long was not traced.
 - A site that withholds all honest lights but one, in a backlog, gave three liars 49% of the members and not 43%. It could already change the page.
 - On four starved cores with cold JVMs, a drill of 782 ballots had 3.0 connections a visit, against the old door's 2.2. The median wait was 1.6 s against 3.7 s, and the p99 9.5 s for both. Servers that are slow and have no line show no load in their lights. That was one run each, before the changes above.
