@@ -143,6 +143,31 @@ This was `rig-3x` with four replicas, `server_cores` 2, and 600 a second for 20 
 
 The load generators were short of CPU in 0.6.0's run. The drill was not run again after the changes to credit.
 
+### After the switch
+
+These are from `scripts/measure-door`, as above, on a host that was much busier. Each is one run. *Before* is commit 27bb2e47. *After* has [B2200](bugs/B2200.md)'s fix and [the crowd's size](lights.md#the-crowds-size), and also that day's changes to the member and the arithmetic.
+
+| | before | after |
+|---|---|---|
+| 750 a second for 15 s: receipts a second from 10 to 55 s; connections a member; p99 of those who cast from 5 to 10 s | 201; 1.61; 54 s | 202; 1.60; 32 s |
+| 150 a second and the flood, just after that burst: receipts in each 5 s of the flood | 90, 57, 118, 74, 180, 104 | 44, 132, 127, 132, 151, 135 |
+| The same: connections a member | 2.14 | 2.15 |
+
+So members keep over half of their rate once a flood is 5 s old. In the second run they were already waiting before it began, since the call was still crossing the time after the burst.
+
+When all four servers were killed at 150 a second and started cold on their one core, receipts resumed after 20 s. They rose from 10 to 172 a second over 50 s, with two dips. All 5,944 members were served, with 3.1 connections each.
+
+**Not explained.** One warm-up of the later build fell to 61 a second for 15 s at 150 offered, with 4.3 connections a member, and then recovered. Most were hellos. Two other warm-ups did not.
+A post whose ack is late brings three hellos while no wait is proven, which may feed itself near capacity. This rig also has exactly `t` servers, so one late light takes all lights away.
+
+### `rig-3x` before the crowd's size
+
+This was one run on 32 cores, whose host took about 1.4 cores, seemingly of the servers' three. So capacity was 184 a second, and the burst was five times that. A ballot took 15.6 ms of the servers' CPU.
+The backlog's mean was 122 a second, and its lowest 5 s had 43. 73% were served in order, with 1.36 connections a visit.
+
+A trace of each second showed the servers' arithmetic idle for about a tenth of the time, and their compilers at work throughout. So the rate followed the host and the compiler, and not the door.
+Seats in use were often half as many again as there were, since a loan ends before a slow member's open comes. Commits then took 1 to 2 s.
+
 ## The old door's fault tests
 
 Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:
