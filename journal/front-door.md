@@ -168,6 +168,23 @@ The backlog's mean was 122 a second, and its lowest 5 s had 43. 73% were served 
 A trace of each second showed the servers' arithmetic idle for about a tenth of the time, and their compilers at work throughout. So the rate followed the host and the compiler, and not the door.
 Seats in use were often half as many again as there were, since a loan ends before a slow member's open comes. Commits then took 1 to 2 s.
 
+### The rigs against 0.6.0
+
+Both builds ran at once, on 16 cores each of one machine, with three cores for each one's servers. Each is one run, and every promise held. `rig-3x` closed at 150 s, and its host took over a core. `rig-10x` had its burst cut to 10 s, and closed at 140 s.
+Three cores served only about 200 a second, so the bursts were four and twelve times the new build's capacity. Its arithmetic is also cheaper, and the two gains were not measured apart.
+
+| | `rig-3x`: 0.6.0 | now | `rig-10x`: 0.6.0 | now |
+|---|---|---|---|---|
+| Ballots | 15,576 | 19,526 | 17,347 | 20,916 |
+| Receipts a second: best 20 s; the backlog's mean; its lowest 5 s | 152; 111; 25 | 205; 137; 25 | 206; 131; 49 | 244; 166; 57 |
+| Connections a visit | 12.5 | 1.28 | 12.6 | 1.42 |
+| Answered within twice strict order and 5 s | 72% | 74% | 72% | 81% |
+| p99, and that of strict order | 132 s; 102 s | 108 s; 94 s | 128 s; 105 s | 115 s; 103 s |
+| Servers' CPU for a ballot | 15.4 ms | 14.6 ms | 13.7 ms | 11.8 ms |
+
+**All three targets are missed here.** In both builds the rate doubles over two minutes, from about 100 a second, most likely as seven JVMs compile on three cores. The best 20 s are the last, and both the 90% and strict order are reckoned from them. The lowest 5 s come before the burst or at its start.
+So this rig needs a much longer warm-up before it can judge a door. That was not run.
+
 ## The old door's fault tests
 
 Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:

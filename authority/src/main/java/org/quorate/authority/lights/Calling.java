@@ -86,7 +86,7 @@ public final class Calling {
     }
     boolean idle = isIdle(line, quiet);
     idleFor = idle ? Math.min(idleFor + step, LONGEST_IDLE) : 0;
-    crowd.observe(line, line < NO_LINE, step);
+    crowd.observe(line, step);
     double speed = Math.pow(2, (LEVEL - line) / OCTAVE + idleFor / IDLE_OCTAVE) / crowd.multiple();
     double before = calling;
     double next = Math.min((double) now, calling + step * speed);

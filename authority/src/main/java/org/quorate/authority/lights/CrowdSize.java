@@ -12,8 +12,11 @@ final class CrowdSize {
   /** It forgets by the work that it calls and not by time, so a call that stands still keeps it. */
   private static final double MEMORY = 12_000;
 
-  /** With no line it has called too few, so the excess over its capacity halves in this time. */
-  private static final double RELEASE = 500;
+  /** A shorter line runs out before a call is answered, so the server has called too few. */
+  private static final int SHORT = 2_000;
+
+  /** The excess over its capacity then halves in this time. */
+  private static final double RELEASE = 1_000;
 
   /** Bounds keep a wrong length of line, or a long stall, from counting for long. */
   private static final double LEAST = 0.8;
@@ -39,14 +42,14 @@ final class CrowdSize {
   }
 
   /** After a step of this length, the line is so long. */
-  void observe(int line, boolean isShort, long step) {
+  void observe(int line, long step) {
     double landed = unanswered * Math.min(1, step / ANSWER);
     double kept = Math.exp(-landed * multiple() / MEMORY);
     unanswered -= landed;
     answered = answered * kept + landed;
     work = work * kept + line - lastLine + step;
     lastLine = line;
-    if (isShort) {
+    if (line < SHORT) {
       work = answered + (work - answered) * Math.pow(2, -step / RELEASE);
     }
     work = Math.clamp(work, answered * LEAST, answered * MOST);
