@@ -27,3 +27,10 @@ On the starved host even ZGC's safepoints reached 52 ms. No collector stalled an
 | Sharing a machine | As before | ZGC fills its whole heap. The smaller young generation promotes more, and no run was long enough to see a full collection |
 
 The launcher starts ZGC with a heap of 128 MiB, so that a restart need not clear gigabytes. The drills above began with half of the heap. ZGC's objects have another layout, so a drill's nodes then get a class archive of their own.
+
+## On separate machines
+
+In [run E](where-the-time-goes.md), one of each authority's three servers had ZGC, and the others the parallel collector. Their machines were equally busy: 76% against 77% when calm, and 95% against 94% with three sites down.
+
+Load generators had got ZGC too, by accident. In runs C and D many of them fell behind for good before any fault, on machines whose hosts took 30 to 40%.
+Run E gave them the parallel collector and more ports, and two of 40 fell behind. We did not try the two changes apart. A generator now never gets ZGC.

@@ -51,6 +51,7 @@ choose_plain_collector() {
 
 # Fills $jvm_options for a process of the kind $1, followed by the options in JAVA_OPTS.
 #   node    runs for days. QUORATE_NODES of them share the machine.
+#   load    a drill's load generator. It is a node that never gets ZGC: see journal/collectors.md
 #   bulk    works through a whole roll or record, and ends
 #   brief   does little, so starting is most of its cost
 choose_jvm_options() {
@@ -61,7 +62,7 @@ choose_jvm_options() {
   case $1 in
     brief) collector=(-XX:+UseSerialGC) ;;
     bulk) collector=(-XX:+UseParallelGC) heap=(-XX:MaxRAMPercentage=50 -XX:+UseCompressedOops) ;;
-    node)
+    node | load)
       [[ $nodes =~ ^[1-9][0-9]{0,3}$ ]] || {
         echo "quorate: QUORATE_NODES must be the number of nodes that share this machine." >&2
         exit 2
@@ -75,7 +76,8 @@ choose_jvm_options() {
       # The other half of the memory is for the page cache and for network buffers.
       mib=$(($(machine_mib) / 2 / nodes))
       mib=$((mib < 384 ? 384 : mib > 8192 ? 8192 : mib))
-      if ((nodes == 1 && cores > 2 && mib >= 2048)) && ! [[ ${JAVA_OPTS:-} =~ $OWN_COLLECTOR|$OWN_HEAP ]]; then
+      if [[ $1 == node ]] && ((nodes == 1 && cores > 2 && mib >= 2048)) &&
+        ! [[ ${JAVA_OPTS:-} =~ $OWN_COLLECTOR|$OWN_HEAP ]]; then
         # It pauses for under a millisecond. It needs a core to run beside the node, and a busy node
         # then fills its whole heap. Its first heap is small, since it clears that before it starts.
         # See journal/collectors.md.
