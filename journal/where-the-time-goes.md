@@ -36,7 +36,7 @@ Two generators of 40 fell behind from 140 s on, and their voters are 5% of all. 
 | The quickest 90% waited for, mean ms: home, a silent server, a line, the sealer, the board | | 5, 0, 0, 0, 503 | 7, 1, 6, 0, 613 | 20, 162, 1,186, 515, 983 |
 
 **How the limits are counted.** A sealed ballot needs four round trips of 60 ms: hers to the sealer, one for the acks, one and a half for consensus, and half of one for the head.
-The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its-floor.md), and the rest for one handshake and her messages. So the calm wait is 2.1 times its limit, and CPU 4.6 times.
+The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its-floor.md), and we allow the rest for one handshake and her messages. So the calm wait is 2.1 times its limit, and CPU 4.6 times.
 
 | phase, in seconds from the start of the load | half of the machines | 90% | the last |
 |---|---|---|---|
