@@ -110,7 +110,7 @@ final class Backups {
   }
 
   private static String restoring(Machine replica, String folder, String mirror) {
-    return "replica restore%s --data %s/%s --from %s "
+    return "replica restore%s --data %s/%s --from %s"
         .formatted(replica.own(), replica, folder, mirror);
   }
 }
