@@ -102,6 +102,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified; square roots from the origin; what verifying still costs |
+| [second-review-of-casting](second-review-of-casting.md) | A review of hidden seeds, halves, kits, roots, vouching, the standing service and the changed fault tests |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
 | [the-board-short-of-cpu](the-board-short-of-cpu.md) | Who verifies when replicas are full, why sealers keep their near replica, and the fixed cost of a batch |

@@ -1,7 +1,7 @@
 # Hidden seeds, halves and kits
 
 With three sites down the surviving servers are the bound, and about half of their work is arithmetic. **These changes take 6% off it when all are present.
-With three absent they take 5%, or 11% while there are kits.** A server that also has its sessions in stock saves 10%, 8% and 16%. The ballot does not change: the frozen sessions of 0.6.0 give the same bytes.
+With three absent they take 5%, or 11% while there are kits.** A server that also has its sessions in stock saves 10%, 8% and 16%. The ballot does not change: the frozen sessions of 0.6.0 gave the same bytes.
 
 ## What each change gains
 
@@ -28,9 +28,10 @@ A response takes about 100 µs, as before. A kit takes 340 µs to make and saves
 |---|---|
 | Seeds from a root, and `d_j E` when a helper asks | A slot would have two kinds of hidden part, and the commit would have to say which |
 | The seed is `k D_j` itself, and every note's key has its hash | **Unsafe.** A sealer shows her a false hash, no honest helper's note opens, and so four honest witnesses let her escrow an honest authority |
-| The same, and a note says whether its authority was told the seed | Chosen. A seed that the authority computed is right, so its note needs no hash |
+| The same, and a note says whether its authority was told the seed | A seed that the authority computed is right, so its note needs no hash. But it is **unsafe** against [an authority that lists a multiple of another's key](bugs/B2390.md) |
+| The same, and the seed is a hash of `j` and `k D_j` | Chosen |
 
-The sealer still makes seven fixed-base products, now while it prepares the session. Each authority saves one of a variable base. The hidden parts, and so the coercer's checks, are as before.
+The sealer still makes seven fixed-base products, now while it prepares the session. Each authority saves one of a variable base. The coercer's checks are as before.
 A revealed `k` must give every hash in the open reply before she blames an authority. Frames are now secret. Model-reviewed only.
 
 ## Halves

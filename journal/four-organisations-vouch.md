@@ -39,6 +39,7 @@ With t or more he had his t openings before.
 | One replica signs twice, or its workers each sign | Signers are counted as a set of replicas |
 | An honest replica's *stored* ack is shown as *verified* | The two are signed under different labels |
 | A quorum of liars finalizes a block with forged acks, or f + 1 seal a stretch, and a lagging sequencer takes it unchecked | The flag comes only from the sequencer's own check of signatures, and never from the log, a stretch or its disk |
+| Such a stretch has other ballots under the digest of a batch that was vouched for | Each entry must be an item of the certificate that was checked ([B2391](bugs/B2391.md)) |
 | Acks from another election | They are bound to the election id |
 | The counter and its replica see different logs | The answer holds leaf hashes, and not positions |
 | A flag is withheld, or lost in a restart | It costs only work |

@@ -41,9 +41,13 @@ export class FalseMasks extends Error {
   }
 }
 
+/** s_j, of k D_j. */
+export const seedOf = (manifest: Manifest, authority: number, product: Point): Bytes =>
+  hash("hidden-seed", manifest.id, u8(authority), product.toBytes()).slice(0, 32);
+
 /** h_j, of s_j. */
 export const hashOfSeed = (manifest: Manifest, authority: number, seed: Bytes): Bytes =>
-  hash("hidden-seed", manifest.id, u8(authority), seed).slice(0, 32);
+  hash("hidden-seed-hash", manifest.id, u8(authority), seed).slice(0, 32);
 
 export const Step = { open: 1, mask: 2, commit: 3, respond: 4, test: 5 } as const;
 
@@ -145,8 +149,8 @@ export abstract class Session {
       const k = readScalar(input);
       const revealed = secretProduct(k, Point.BASE).toBytes();
       check(equal(revealed, id), "the revealed key is not the session's");
-      const seeds = this.manifest.authorities.map(({ sessionKey }) =>
-        secretProduct(k, decodePoint(sessionKey)).toBytes(),
+      const seeds = this.manifest.authorities.map(({ sessionKey }, i) =>
+        seedOf(this.manifest, i + 1, secretProduct(k, decodePoint(sessionKey))),
       );
       const told = seeds.every((seed, i) =>
         equal(hashOfSeed(this.manifest, i + 1, seed), at(seedHashes, i)),

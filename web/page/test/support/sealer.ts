@@ -33,7 +33,7 @@ import {
   terms,
 } from "../../src/protocol/group.ts";
 import { hash } from "../../src/protocol/hash.ts";
-import { hashOfSeed } from "../../src/protocol/session.ts";
+import { hashOfSeed, seedOf } from "../../src/protocol/session.ts";
 import { shapeOf } from "../../src/protocol/shape.ts";
 import { combine, dot, minus, pack, plus, weights } from "../../src/protocol/sharing.ts";
 import { keyPair, type SmallElection } from "./small-election.ts";
@@ -83,9 +83,8 @@ class Sealer {
   }
 
   private hiddenSeed(j: number): Bytes {
-    return B.multiply(this.key.secret)
-      .multiply(at(this.election.session, j - 1).secret)
-      .toBytes();
+    const product = B.multiply(this.key.secret).multiply(at(this.election.session, j - 1).secret);
+    return seedOf(this.election.manifest, j, product);
   }
 
   /** It shows her a false hash of the seed of `framed`. */

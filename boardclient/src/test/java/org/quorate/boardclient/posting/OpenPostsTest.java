@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.boardclient.posting.SimulatedBoard.Conduct;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Response;
@@ -120,12 +121,24 @@ class OpenPostsTest {
 
   @Test
   void aSealerWhoseWorkersAreAllSilentFindsTheirSiblings() {
+    silenceEveryWorkerInUse(true);
+  }
+
+  @Test
+  @KnownBug(id = "B2392", failsWith = "posts have no receipt")
+  void itFindsThemThoughNoReplicaNotices() {
+    silenceEveryWorkerInUse(false);
+  }
+
+  private static void silenceEveryWorkerInUse(boolean replicasNotice) {
     SimulatedBoard board = new SimulatedBoard(2, 1);
     long healthy = p99(board.play(430, 10));
     List<String> used = board.workersUsed.stream().map(Endpoint::address).toList();
     assertEquals(10, used.size());
     board.conduct = (r, w) -> used.contains("r" + r + ":" + w) ? Conduct.SILENT : Conduct.HONEST;
-    board.replaceStalledWorkersAfter(2500);
+    if (replicasNotice) {
+      board.replaceStalledWorkersAfter(2500);
+    }
     board.play(430, 5);
     long faulty = p99(board.play(430, 40));
     assertTrue(faulty < 2 * healthy, faulty + " ms against " + healthy);

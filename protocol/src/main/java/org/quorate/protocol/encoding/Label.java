@@ -21,6 +21,7 @@ public enum Label {
 
   HIDDEN,
   HIDDEN_SEED,
+  HIDDEN_SEED_HASH,
   RESIDUE,
   VEIL,
   VEIL_HASH,

@@ -99,7 +99,8 @@ public final class MaskIssuer {
     WrapKey key = asked.job.key();
     byte[] serial = Entropy.bytes(Sizes.SERIAL);
     byte[] told = asked.job.hiddenSeed();
-    byte[] seed = told == null ? shared.getFirst().encode() : told;
+    byte[] seed =
+        told == null ? HiddenSeeds.seed(manifest, authority, shared.getFirst().encode()) : told;
     return new Drawn(
         asked.job,
         serial,

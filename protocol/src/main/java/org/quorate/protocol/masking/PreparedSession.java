@@ -23,7 +23,7 @@ import org.quorate.protocol.encoding.FieldCodec;
  * All of a sealer's arithmetic for one session that needs nothing from the voter, which is most of
  * it. It lives in memory only, and serves one session.
  *
- * @param packed the sealer's own points, k, the seed, E, each B_q and each s_j. As one array they
+ * @param packed the sealer's own points, k, the seed, E, each B_q and each k D_j. As one array they
  *     take a third of the memory, and the collector has nothing to trace
  */
 record PreparedSession(BallotShape shape, byte[] packed) {
@@ -58,7 +58,7 @@ record PreparedSession(BallotShape shape, byte[] packed) {
     int authorities = manifest.parameters().authorities();
     List<byte[]> blinders =
         in.list(in.remaining() / Point.BYTES - authorities, ByteReader::bytes32);
-    HiddenSeeds hidden = new HiddenSeeds(in.list(authorities, ByteReader::bytes32));
+    HiddenSeeds hidden = new HiddenSeeds(manifest, in.list(authorities, ByteReader::bytes32));
     return new Unpacked(
         new OpenReply(id, blinders, hidden.hashes(manifest)),
         new SealerSession.BeforeCommit(k, seed, hidden, own.subList(0, 3), own.get(3)));
@@ -105,7 +105,7 @@ record PreparedSession(BallotShape shape, byte[] packed) {
       return new Drawn(shape, k, Scalar.random(random));
     }
 
-    /** What the sealer adds to X, Y and Z; then N, E, each B_q and each s_j. */
+    /** What the sealer adds to X, Y and Z; then N, E, each B_q and each k D_j. */
     private void terms(Drawn drawn, Supplier<Sums.Sum> sums) {
       Generators bases = drawn.shape.generators();
       Blinding blinding = Blinding.from(manifest, drawn.shape, drawn.seed, 0);

@@ -2,18 +2,21 @@ package org.quorate.protocol.escrow;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.quorate.protocol.escrow.Sitting.ELECTION;
 import static org.quorate.protocol.escrow.Sitting.MANIFEST;
 import static org.quorate.protocol.escrow.Sitting.SEALER;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Entropy;
+import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.masking.Blame;
 import org.quorate.protocol.masking.CommitReply;
@@ -25,7 +28,7 @@ import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 
-/** A sealer that tells authority 3 a false seed, or her a false hash of it. */
+/** What a sealer tells authorities, and one that gives authority 3 or her a false seed or hash. */
 class HiddenSeedsTest {
   private final Sitting sitting = new Sitting(Sitting.ONE);
   private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
@@ -58,6 +61,18 @@ class HiddenSeedsTest {
     List<Blame> blame = sitting.respond(reply).blame();
     assertEquals(List.of(SEALER), blame.stream().map(Blame::authority).toList());
     assertEquals(Blame.Role.SEALER, blame.getFirst().role());
+  }
+
+  /**
+   * Nothing proves that an authority holds its session key. One that lists a multiple of another's
+   * could divide the sealer's product by that factor, and so have the other's seed.
+   */
+  @Test
+  void theSealerTellsNoAuthorityTheProductOfItsListedKey() {
+    for (int j = 1; j <= MANIFEST.parameters().authorities(); j++) {
+      Point product = Point.decode(sitting.name.id()).multiply(ELECTION.secrets(j).session());
+      assertFalse(Arrays.equals(product.encode(), sitting.opened.job(j, null).hiddenSeed()));
+    }
   }
 
   private void showHerAFalseHash() {

@@ -1,8 +1,8 @@
 package org.quorate.replica.sequencer;
 
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import org.quorate.consensus.Digest;
 
 /**
@@ -11,11 +11,12 @@ import org.quorate.consensus.Digest;
  * Thread-safe.
  */
 final class VouchedBatches {
-  /** Some tens of seconds of the peak. Forgetting one only makes a counter verify it. */
-  private static final int REMEMBERED = 1 << 14;
+  /** Over ten seconds of the peak. Forgetting a batch only makes a counter verify it. */
+  private static final int REMEMBERED_ITEMS = 1 << 17;
 
   private final Committee committee;
-  private final SequencedSet<Digest> batches = new LinkedHashSet<>();
+  private final SequencedMap<Digest, List<Item>> batches = new LinkedHashMap<>();
+  private int remembered;
 
   VouchedBatches(Committee committee) {
     this.committee = committee;
@@ -31,13 +32,26 @@ final class VouchedBatches {
   }
 
   private synchronized void remember(Certificate certificate) {
-    if (batches.add(certificate.digest()) && batches.size() > REMEMBERED) {
-      batches.removeFirst();
+    List<Item> items = certificate.header().items();
+    if (batches.putIfAbsent(certificate.digest(), items) == null) {
+      remembered += items.size();
+    }
+    while (remembered > REMEMBERED_ITEMS) {
+      remembered -= batches.pollFirstEntry().getValue().size();
     }
   }
 
   /** Sets each batch's flag, or clears it. */
   synchronized List<Feed.Batch> mark(List<Feed.Batch> logged) {
-    return logged.stream().map(one -> one.vouched(batches.contains(one.digest()))).toList();
+    return logged.stream().map(one -> one.vouched(holds(one))).toList();
+  }
+
+  /** The digest alone is not enough, since a stretch can put any entries under it. */
+  private boolean holds(Feed.Batch logged) {
+    List<Item> items = batches.get(logged.digest());
+    return items != null
+        && logged.entries().stream()
+            .allMatch(
+                one -> one.index() < items.size() && items.get(one.index()).equals(one.item()));
   }
 }

@@ -45,7 +45,11 @@ class VouchedBatchesTest {
 
   /** It comes flagged, as a lying peer's stretch could. */
   private boolean isFlagged(Certificate certificate) {
-    Feed.Batch logged = new Feed.Batch(certificate.digest(), 1, 0, List.of(), true);
+    return isFlagged(certificate, new Feed.Entry(certificate.header().items().getFirst(), 0));
+  }
+
+  private boolean isFlagged(Certificate certificate, Feed.Entry... entries) {
+    Feed.Batch logged = new Feed.Batch(certificate.digest(), 1, 0, List.of(entries), true);
     return vouched.mark(List.of(logged)).getFirst().isVouched();
   }
 
@@ -56,6 +60,18 @@ class VouchedBatchesTest {
     assertTrue(vouched.verifiesAll(List.of(lie, honest)));
     assertFalse(isFlagged(lie));
     assertTrue(isFlagged(honest));
+  }
+
+  /** A lagging sequencer takes a stretch on the word of f + 1 replicas, which may all lie. */
+  @Test
+  void anotherBallotUnderTheDigestOfAVouchedBatchIsNotFlagged() {
+    Certificate honest = verifiedBy(1, Set.of(1, 2, 3, 7));
+    assertTrue(vouched.verifiesAll(List.of(honest)));
+    Feed.Entry real = new Feed.Entry(LocalBoard.ballot(1), 0);
+    Item forged = new Item(Item.Kind.BALLOT, 1, LocalBoard.ballot(2).leafHash());
+    assertTrue(isFlagged(honest, real));
+    assertFalse(isFlagged(honest, new Feed.Entry(forged, 0)));
+    assertFalse(isFlagged(honest, real, new Feed.Entry(forged, 1)));
   }
 
   @Test

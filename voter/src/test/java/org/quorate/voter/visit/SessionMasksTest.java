@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.protocol.line.CastingLimits;
 
 /** Liars want honest shares in escrow: with their own, four would give her answers. */
 @Tag("simulator")
@@ -158,6 +159,31 @@ final class SessionMasksTest {
     assertOpensAt(1, Set.of(7));
     deliver(Set.of(), Set.of(), 1, 2, 3, 4, 5, 6, 7);
     assertOpensAt(2, Set.of(7));
+  }
+
+  @Test
+  void whenEveryHelperHasFailedSheGoesToASealerWhoseMaskSheHad() {
+    deliver(Set.of(), Set.of(), 1, 5, 6, 7);
+    play.her.pass(60_000);
+    List<Try> later = play.her.sent.stream().skip(1).map(PlayedVisit.Sent::request).toList();
+    List<Try> fetches = later.stream().takeWhile(one -> one.ask instanceof Ask.Fetch).toList();
+    assertEquals(
+        AUTHORITIES.subList(1, 7), fetches.stream().map(one -> one.to.number()).sorted().toList());
+    Try next = later.get(fetches.size());
+    assertInstanceOf(Ask.Open.class, next.ask);
+    assertTrue(Set.of(1, 5, 6, 7).contains(next.to.number()), "she went to " + next.to);
+  }
+
+  @Test
+  void runningOutOfHelpersCostsHerNoTry() {
+    PlayedVisit her = play.her;
+    deliver(Set.of(), Set.of(), 1, 2, 3, 4);
+    her.awaitBy(() -> her.count(Ask.Open.class) > 1, 600_000, "another open");
+    assertTrue(her.count(Ask.Fetch.class) > 0);
+    for (int i = 1; i < her.sent.size(); i++) {
+      long gap = her.sent.get(i).at() - her.sent.get(i - 1).at();
+      assertTrue(gap <= CastingLimits.LONGEST_CONNECTION_GAP, gap + " ms with no try");
+    }
   }
 
   private void deliver(Set<Integer> liars, Set<Integer> unopened, int... good) {
