@@ -1,7 +1,9 @@
 package org.quorate.lab.drill.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,8 +12,16 @@ import java.util.stream.Stream;
 /** What one run of a process has used so far. */
 public record Sample(String role, String process, long pid, double cpuSeconds, long peakBytes) {
   public static Sample of(String role, String process, ProcessHandle handle) {
-    Duration cpu = handle.info().totalCpuDuration().orElse(Duration.ZERO);
-    return new Sample(role, process, handle.pid(), cpu.toMillis() / 1e3, peakBytes(handle.pid()));
+    return new Sample(
+        role, process, handle.pid(), cpu(handle).toMillis() / 1e3, peakBytes(handle.pid()));
+  }
+
+  /** A handle reads a file, and a process that has none left must still know its own time. */
+  private static Duration cpu(ProcessHandle handle) {
+    return handle.equals(ProcessHandle.current())
+            && ManagementFactory.getOperatingSystemMXBean() instanceof OperatingSystemMXBean os
+        ? Duration.ofNanos(os.getProcessCpuTime())
+        : handle.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   /** The larger of each figure: a process that is exiting reads as zero. */

@@ -42,15 +42,19 @@ final class FarSocket {
     this.loop = loop;
     this.oneWayNanos = roundTripNanos / 2;
     this.listener = listener;
-    var _ = loop.after(roundTripNanos, () -> attempt(() -> connect(network.resolve(address))));
+    loop.afterTravel(roundTripNanos, () -> attempt(() -> connect(network.resolve(address))));
   }
 
   private void connect(InetSocketAddress address) throws IOException {
     if (closed) {
       return;
     }
-    SocketChannel made = network.openSocket(address);
+    SocketChannel made = network.openSocket(address, loop);
     channel = made;
+    if (closed) {
+      release(); // It was idle itself, and has given way.
+      return;
+    }
     made.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
     // Between two processes of one machine the kernel has connected already.
     boolean done = made.connect(address) || made.finishConnect();
@@ -134,7 +138,8 @@ final class FarSocket {
     }
   }
 
-  private void release() {
+  /** Gives its file back at once. */
+  void release() {
     if (channel != null) {
       network.closeSocket(channel);
       channel = null;
@@ -146,7 +151,7 @@ final class FarSocket {
     if (oneWayNanos == 0) {
       task.run();
     } else {
-      var _ = loop.after(oneWayNanos, task);
+      loop.afterTravel(oneWayNanos, task);
     }
   }
 

@@ -82,6 +82,7 @@ final class LeanConnection implements FarSocket.Listener {
     call.connection = this;
     call.stream = 0;
     calls.add(call);
+    scope.loop.idle.remove(this);
     if (codec == null) {
       call.waited = true;
     } else {
@@ -111,6 +112,13 @@ final class LeanConnection implements FarSocket.Listener {
     if (codec != null || entrance == Entrance.SIDE) {
       close();
     }
+    closeIfDone();
+  }
+
+  /** It is idle, and another needs its file. Her next request makes a new connection. */
+  void giveWay() {
+    close();
+    socket.release();
   }
 
   @Override
@@ -312,6 +320,8 @@ final class LeanConnection implements FarSocket.Listener {
   private void closeIfDone() {
     if (retired && calls.isEmpty()) {
       close();
+    } else if (calls.isEmpty() && !closed) {
+      scope.loop.idle.add(this);
     }
   }
 
@@ -321,5 +331,6 @@ final class LeanConnection implements FarSocket.Listener {
     timeLimit.cancel();
     socket.close();
     scope.forget(this);
+    scope.loop.idle.remove(this);
   }
 }

@@ -32,7 +32,7 @@ public final class LeanNetwork implements AutoCloseable {
   private final AtomicInteger scopes = new AtomicInteger();
   private final AtomicInteger sources = new AtomicInteger();
 
-  /** A connection beyond so many sockets fails, and is counted. */
+  /** A connection beyond so many sockets replaces an idle one, or else fails. Both are counted. */
   public LeanNetwork(int threads, int sockets) {
     loops = IntStream.range(0, threads).mapToObj(i -> new Loop("lean-" + i)).toList();
     this.sockets = sockets;
@@ -54,7 +54,7 @@ public final class LeanNetwork implements AutoCloseable {
     return mostOpen.get();
   }
 
-  /** How many connections were not made for lack of files. */
+  /** How many connections found no free file. */
   public long shortages() {
     return shortages.sum();
   }
@@ -81,11 +81,22 @@ public final class LeanNetwork implements AutoCloseable {
     return known;
   }
 
-  SocketChannel openSocket(InetSocketAddress to) throws IOException {
-    if (!files.tryAcquire()) {
-      shortages.increment();
-      throw new IOException("Too many open files");
+  /** Or voters who hold one connection and need another could keep all files from each other. */
+  private void takeFile(Loop loop) throws IOException {
+    if (files.tryAcquire()) {
+      return;
     }
+    shortages.increment();
+    do {
+      if (loop.idle.isEmpty()) {
+        throw new IOException("Too many open files");
+      }
+      loop.idle.getFirst().giveWay();
+    } while (!files.tryAcquire());
+  }
+
+  SocketChannel openSocket(InetSocketAddress to, Loop loop) throws IOException {
+    takeFile(loop);
     mostOpen.accumulateAndGet(sockets - files.availablePermits(), Math::max);
     boolean four = to.getAddress() instanceof Inet4Address;
     SocketChannel socket;

@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.quorate.net.Cancel;
@@ -15,6 +17,11 @@ import org.slf4j.LoggerFactory;
  * One thread that serves many voters' sockets and timers. It sleeps between turns, so that it wakes
  * once for many of them. Each thing that a voter gets is later by up to one turn, which counts as
  * her wait.
+ *
+ * <p>The wire comes first: sockets, and bytes on their way. Voters' own timers, which start all new
+ * work and end all waits, get only what is left of a turn. So a loop that is short of CPU finishes
+ * what it has begun, and its voters are late. Otherwise they would take its delay for the servers'
+ * silence, and add tries until none got through (journal/bugs/B2380.md).
  */
 final class Loop {
   private static final long TURN_NANOS = 2_000_000;
@@ -28,9 +35,13 @@ final class Loop {
 
   final byte[] bytes = new byte[BUFFER_BYTES];
 
+  /** Its connections that await no answer, the longest idle first. */
+  final SequencedSet<LeanConnection> idle = new LinkedHashSet<>();
+
   private final Thread thread;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final TimerWheel timers = new TimerWheel(System.nanoTime());
+  private final TimerWheel wire = new TimerWheel(System.nanoTime());
+  private final TimerWheel voters = new TimerWheel(System.nanoTime());
   private volatile boolean blocked;
   private volatile boolean closed;
 
@@ -52,8 +63,17 @@ final class Loop {
     }
   }
 
-  /** On any thread. Timers with equal delays keep their order. */
+  /** A voter's timer, set on any thread. Timers with equal delays keep their order. */
   Cancel after(long nanos, Runnable task) {
+    return set(voters, nanos, task);
+  }
+
+  /** The same for something that is on its way, which does not wait for voters' timers. */
+  void afterTravel(long nanos, Runnable task) {
+    var _ = set(wire, nanos, task);
+  }
+
+  private Cancel set(TimerWheel timers, long nanos, Runnable task) {
     TimerWheel.Timer timer = new TimerWheel.Timer(System.nanoTime() + nanos, task);
     onLoop(() -> timers.add(timer));
     return () -> onLoop(timer::cancel);
@@ -73,11 +93,13 @@ final class Loop {
         long began = System.nanoTime();
         int done = selector.selectNow(this::serve);
         done += runTasks();
-        for (Runnable next; (next = timers.takeDue(began)) != null; done++) {
-          guarded(next);
-          done += runTasks();
+        while (runNext(wire, began)) {
+          done++;
         }
-        if (done > 0) {
+        while (hasTimeLeft(began) && runNext(voters, began)) {
+          done++;
+        }
+        if (done > 0 || !hasTimeLeft(began)) {
           LockSupport.parkNanos(began + TURN_NANOS - System.nanoTime());
         } else {
           block();
@@ -91,11 +113,25 @@ final class Loop {
     }
   }
 
+  private static boolean hasTimeLeft(long turnBegan) {
+    return System.nanoTime() - turnBegan < TURN_NANOS;
+  }
+
+  /** Runs a timer and the tasks that follow from it, and says whether one was due. */
+  private boolean runNext(TimerWheel timers, long now) {
+    Runnable next = timers.takeDue(now);
+    if (next != null) {
+      guarded(next);
+      runTasks();
+    }
+    return next != null;
+  }
+
   /** After an empty turn it sleeps until there is something to do. */
   private void block() throws IOException {
     blocked = true;
     if (tasks.isEmpty() && !closed) {
-      selector.select(timers.idleMillis());
+      selector.select(Math.min(wire.idleMillis(), voters.idleMillis()));
       selector.selectedKeys().clear();
     }
     blocked = false;

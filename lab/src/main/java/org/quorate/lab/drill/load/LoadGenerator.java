@@ -46,8 +46,10 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** A loop that serves this many voters a second has room for several times their usual work. */
-  private static final double PER_S_FOR_A_LOOP = 300;
+  /**
+   * This many voters a second take a fifth of a core, so a loop has room for several times that.
+   */
+  private static final double PER_S_FOR_A_LOOP = 100;
 
   private static final double PER_S_FOR_A_REAL_LOOP = 20;
 

@@ -62,6 +62,12 @@ record MachineReading(Map<State, Long> ticks, Map<String, Long> sentBytes) {
     return new MachineReading(ticks, sent);
   }
 
+  /** Whether a part could not be read this time, as when the process has no file left. */
+  boolean lacksPartOf(MachineReading earlier) {
+    return (ticks.isEmpty() && !earlier.ticks.isEmpty())
+        || (sentBytes.isEmpty() && !earlier.sentBytes.isEmpty());
+  }
+
   /** By loopback, or else by the busiest other interface: a tunnel's bytes pass through several. */
   long sentSince(MachineReading earlier, boolean byLoopback) {
     return sentBytes.entrySet().stream()

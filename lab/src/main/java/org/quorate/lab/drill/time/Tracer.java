@@ -64,16 +64,22 @@ public final class Tracer implements AutoCloseable {
   }
 
   private boolean read() throws InterruptedException {
+    // A process that cannot be read reads as zero, and all its time would then count again.
+    Map<Long, Sample> runs = new HashMap<>();
     for (int s = fromS; ; s = (int) clock.seconds() + 1) {
       clock.sleepUntil(s);
       double atS = clock.seconds();
       MachineReading now = MachineReading.now(cores);
       List<Sample> samples = machine.samples().get();
       Map<String, Double> cpu = new HashMap<>();
-      samples.forEach(sample -> cpu.merge(sample.process(), sample.cpuSeconds(), Double::sum));
+      samples.forEach(sample -> runs.merge(sample.pid(), sample, Sample::atLeast));
+      runs.values()
+          .forEach(sample -> cpu.merge(sample.process(), sample.cpuSeconds(), Double::sum));
       synchronized (this) {
         samples.forEach(sample -> roles.put(sample.process(), sample.role()));
-        readings.add(new Reading(readings.isEmpty() ? fromS : atS, now, cpu));
+        if (readings.isEmpty() || !now.lacksPartOf(readings.getLast().machine)) {
+          readings.add(new Reading(readings.isEmpty() ? fromS : atS, now, cpu));
+        }
       }
     }
   }

@@ -101,6 +101,23 @@ class LeanNetworkTest {
     assertEquals(0, lean.shortages());
   }
 
+  /** B2380. The network has two files, and each voter keeps her connection. */
+  @Test
+  void withNoFileLeftTheLongestIdleConnectionGivesWay() throws Exception {
+    Endpoint echo = serve(request -> Response.ok(request.body()).now());
+    try (LeanScope first = lean.withOwnConnections(Duration.ZERO);
+        LeanScope second = lean.withOwnConnections(Duration.ZERO);
+        LeanScope third = lean.withOwnConnections(Duration.ZERO)) {
+      for (LeanScope hers : List.of(first, second, third, second, first)) {
+        assertEquals(200, hers.send(echo, Request.get("/"), LIMIT).get(WAIT_S, SECONDS).status());
+      }
+      assertEquals(2, first.connectionsMade());
+      assertEquals(1, second.connectionsMade());
+      assertEquals(2, lean.shortages());
+      assertEquals(2, lean.mostOpen());
+    }
+  }
+
   /** Or a server would do other work for her than for a real voter. */
   @Test
   void sheOffersTheKeySharesOfTheRealClient() throws IOException {
