@@ -102,10 +102,12 @@ The line replaced these three designs. They show what it had to avoid.
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified; square roots from the origin; what verifying still costs |
+| [second-review-of-casting](second-review-of-casting.md) | A review of hidden seeds, halves, kits, roots, vouching, the standing service and the changed fault tests |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
 | [the-board-short-of-cpu](the-board-short-of-cpu.md) | Who verifies when replicas are full, why sealers keep their near replica, and the fixed cost of a batch |
 | [fewer-rounds](fewer-rounds.md) | A slower pace that cuts a busy board's CPU, and what many workers cost |
+| [workers-on-duty](workers-on-duty.md) | Why a replica names who makes batches, and what each length of the beat costs |
 | [the-boards-cost](the-boards-cost.md) | Why the replicas' and counters' CPU did not halve, how the beat and the pace fit, and a cold restart at Kestrel's size |
 | [work-that-workers-need-not-do](work-that-workers-need-not-do.md) | Spreading the verifying evenly, and polling less |
 | [ordering-without-certificates](ordering-without-certificates.md) | Two hops saved for more CPU: built, measured and reverted |
@@ -192,6 +194,8 @@ The line replaced these three designs. They show what it had to avoid.
 | [version-3-against-0.5.0](version-3-against-0.5.0.md) | What version 3 gains when sites fail, and what it costs |
 | [the-slowest-in-a-hundred](the-slowest-in-a-hundred.md) | Who makes up the healthy p99, and why no small change saves CPU |
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
+| [modules](modules.md) | How two large modules became nine, and what that cost |
+| [where-the-time-goes](where-the-time-goes.md) | The peak on 128 cores beside its limits: who is busy, who waits, and what stands in the way |
 | [sites-fail-on-many-machines](sites-fail-on-many-machines.md) | Who waits when far sites fail at the peak, and what bounds each miss |
 | [cheaper-generators](cheaper-generators.md) | What a played voter costs, and how long a drill holds its machines |
 | [doubling-under-load](doubling-under-load.md) | Added servers take their share, but cold ones make members wait |
