@@ -38,7 +38,7 @@ The figures are warmed CPU, in ms a ballot. Every drill that finished kept every
   A generator had played under 10,000 voters, so much of her code was probably not fully compiled. A longer run is not measured.
 - **Equal work for the servers is not shown.** Real voters overloaded their ten cores, which makes batches larger and adds handshakes. Authorities took 4 and 5% more for lean voters, and replicas about 25% more.
   Compare again with cores to spare.
-- **Round 1's lean drill collapsed, and the cause is not known.** It was the machine's first run. So was a drill with lean arithmetic over the real network, which ran out of time. So no change's gain is known by itself.
+- **Round 1's lean drill collapsed, probably by [B2380](bugs/B2380.md).** It was the machine's first run. So was a drill with lean arithmetic over the real network, which ran out of time. So no change's gain is known by itself.
 
 ## A backlog's files and memory
 

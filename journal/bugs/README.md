@@ -691,6 +691,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
 | [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
 | [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |
+| [B2380](B2380.md) | A load generator that falls behind never recovers, and loses its lean voters | fixed |
+| [B2381](B2381.md) | A generator with no file left is reported to use more cores than its machine has | fixed |
 | [B2390](B2390.md) | An authority that lists a multiple of another's key is told that one's hidden seed | fixed |
 | [B2391](B2391.md) | A forged stretch gets any ballot vouched for | fixed |
 | [B2392](B2392.md) | Posts stay with workers that answer pings and drop ballots | open |
