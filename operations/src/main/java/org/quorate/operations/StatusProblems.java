@@ -77,19 +77,20 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
     boolean casting = phase == Phase.NOT_OPEN || phase == Phase.OPEN;
     if (casting) {
       int needed = Math.max(threshold, authorities.size() - threshold + 1);
-      long serving =
+      List<Node> serving =
           authorities.stream()
               .filter(
                   a -> seals(a) || lacksOnly(a, "server", FEW_AUTHORITIES, NO_BOARD, CATCHING_UP))
-              .count();
-      if (serving < needed) {
+              .toList();
+      if (serving.size() < needed) {
         problems.add(
             tooFew(
                 authorities,
+                serving,
                 "authority",
                 "server",
                 "Casting needs %d authorities with a server up, and has %d."
-                    .formatted(needed, serving)));
+                    .formatted(needed, serving.size())));
         return problems;
       }
       if (authorities.stream().noneMatch(StatusProblems::seals)) {
@@ -98,7 +99,7 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
                 .formatted(needed));
       }
     }
-    long counting =
+    List<Node> counting =
         authorities.stream()
             .filter(a -> !excluded.contains(a.number()))
             .filter(
@@ -109,29 +110,32 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
                         || (!orders
                             && lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP, NO_BOARD))
                         || ((casting || !orders) && isCatchingUp(a, "counter")))
-            .count();
-    if (counting < threshold && (openings != null || phase != Phase.CLOSED)) {
+            .toList();
+    if (counting.size() < threshold && (openings != null || phase != Phase.CLOSED)) {
       problems.add(
           tooFew(
               authorities,
+              counting,
               "authority",
               "counter",
-              "The count needs %d authorities and has %d.".formatted(threshold, counting)));
+              "The count needs %d authorities and has %d.".formatted(threshold, counting.size())));
     }
     return problems;
   }
 
   /** The replicas' own words only explain a probe that has failed. */
   private String whyNoOrder() {
-    long ready = replicas.stream().filter(StatusProblems::takesBallots).count();
-    return ready < definition.quorum()
+    List<Node> ready = replicas.stream().filter(StatusProblems::takesBallots).toList();
+    return ready.size() < definition.quorum()
         ? tooFew(
             replicas,
+            ready,
             "replica",
             "worker",
-            "The board needs %d replicas and has %d ready.".formatted(definition.quorum(), ready))
+            "The board needs %d replicas and has %d ready."
+                .formatted(definition.quorum(), ready.size()))
         : "No probe got through the board, though %d replicas say that they are ready. Check the links between their peer ports."
-            .formatted(ready);
+            .formatted(ready.size());
   }
 
   /** The grave states that so few report that all of them may be lying. */
@@ -199,15 +203,19 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
 
   /**
    * Gives the count only if a node answered, since silence from all may be this machine's fault.
+   *
+   * @param counted the nodes that the count holds, which are not told of again
    */
-  private static String tooFew(List<Node> nodes, String kind, String role, String count) {
+  private static String tooFew(
+      List<Node> nodes, List<Node> counted, String kind, String role, String count) {
     if (nodes.stream()
         .flatMap(node -> node.parts().stream())
         .allMatch(part -> part.state() == State.UNKNOWN || part.state() == State.DOWN)) {
       return "No %s answered. All are down or overloaded, or this machine is cut off from them."
           .formatted(kind);
     }
-    List<Node> others = nodes.stream().filter(node -> !anyUp(node, role)).toList();
+    List<Node> others =
+        nodes.stream().filter(node -> !counted.contains(node) && !anyUp(node, role)).toList();
     long unready = others.stream().filter(node -> any(node, role, UNREADY)).count();
     long busy =
         others.stream()

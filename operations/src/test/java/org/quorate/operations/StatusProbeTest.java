@@ -215,6 +215,25 @@ class StatusProbeTest {
         ask().problems());
   }
 
+  /** B2400. */
+  @Test
+  void anAuthorityThatLacksOnlyTheOthersIsCountedOnce() {
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    health = Health.of(NodeFault.Kind.FEW_AUTHORITIES, "");
+    authority(1, 11);
+    assertEquals(
+        List.of("Casting needs 2 authorities with a server up, and has 1."), ask().problems());
+  }
+
+  /** B2400. */
+  @Test
+  void aReplicaThatServesWhileItAwaitsBatchesIsCountedOnce() {
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 11));
+    health = ReplicaStatus.AWAITS_UNORDERED;
+    replica(1, 10, false);
+    assertEquals(List.of("The board needs 3 replicas and has 1 ready."), ask().problems());
+  }
+
   @Test
   void aCloseThatIsOverdueIsAProblemThoughEveryNodeIsUp() {
     IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
