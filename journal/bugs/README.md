@@ -691,3 +691,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
 | [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
 | [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |
+| [B2400](B2400.md) | `status` counts the same nodes twice | fixed |
+| [B2401](B2401.md) | The default standing rule agrees to nothing | fixed |

@@ -164,10 +164,11 @@ final class HostCommand {
         return Optional.empty();
       }
       List<Organisation> listed = Organisation.readAll(partners);
-      return Optional.of(
+      Permission.Rule rule =
           leastThreshold == null
               ? Permission.Rule.among(self, listed)
-              : new Permission.Rule(listed, leastThreshold));
+              : new Permission.Rule(listed, leastThreshold);
+      return Optional.of(rule.requireAttainable(self));
     }
   }
 

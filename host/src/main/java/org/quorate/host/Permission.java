@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -51,12 +52,36 @@ public record Permission(
 
     /** Its threshold is a majority of all that could be authorities. */
     public static Rule among(Organisation self, List<Organisation> partners) {
-      long authorities =
-          Stream.concat(Stream.of(self), partners.stream())
-              .distinct()
-              .filter(Organisation::isAuthority)
-              .count();
-      return new Rule(partners, (int) authorities / 2 + 1);
+      return new Rule(partners, count(self, partners, Organisation::isAuthority) / 2 + 1);
+    }
+
+    /** Refuses a rule that would agree to nothing, since its organisations are too few. */
+    public Rule requireAttainable(Organisation self) {
+      int authorities = count(self, partners, Organisation::isAuthority);
+      int replicas = count(self, partners, Organisation::isReplica);
+      int highest = authorities;
+      while (highest > 0 && NewThreshold.replicasNeeded(highest) > replicas) {
+        highest--;
+      }
+      Require.that(
+          leastThreshold <= highest,
+          "no vote could meet this rule. A threshold of %d needs as many authorities and %d replicas, and you and your partners offer %d and %d. List more partners%s."
+              .formatted(
+                  leastThreshold,
+                  NewThreshold.replicasNeeded(leastThreshold),
+                  authorities,
+                  replicas,
+                  highest < 2
+                      ? ""
+                      : ", or give --least-threshold %d if you accept that any %d authorities together could read ballots"
+                          .formatted(highest, highest)));
+      return this;
+    }
+
+    private static int count(
+        Organisation self, List<Organisation> partners, Predicate<Organisation> hasRole) {
+      return (int)
+          Stream.concat(Stream.of(self), partners.stream()).distinct().filter(hasRole).count();
     }
   }
 
