@@ -143,6 +143,48 @@ This was `rig-3x` with four replicas, `server_cores` 2, and 600 a second for 20 
 
 The load generators were short of CPU in 0.6.0's run. The drill was not run again after the changes to credit.
 
+### After the switch
+
+These are from `scripts/measure-door`, as above, on a host that was much busier. Each is one run. *Before* is commit 27bb2e47. *After* has [B2200](bugs/B2200.md)'s fix and [the crowd's size](lights.md#the-crowds-size), and also that day's changes to the member and the arithmetic.
+
+| | before | after |
+|---|---|---|
+| 750 a second for 15 s: receipts a second from 10 to 55 s; connections a member; p99 of those who cast from 5 to 10 s | 201; 1.61; 54 s | 202; 1.60; 32 s |
+| 150 a second and the flood, just after that burst: receipts in each 5 s of the flood | 90, 57, 118, 74, 180, 104 | 44, 132, 127, 132, 151, 135 |
+| The same: connections a member | 2.14 | 2.15 |
+
+So members keep over half of their rate once a flood is 5 s old. In the second run they were already waiting before it began, since the call was still crossing the time after the burst.
+
+When all four servers were killed at 150 a second and started cold on their one core, receipts resumed after 20 s. They rose from 10 to 172 a second over 50 s, with two dips. All 5,944 members were served, with 3.1 connections each.
+
+**Not explained.** One warm-up of the later build fell to 61 a second for 15 s at 150 offered, with 4.3 connections a member, and then recovered. Most were hellos. Two other warm-ups did not.
+A post whose ack is late brings three hellos while no wait is proven, which may feed itself near capacity. This rig also has exactly `t` servers, so one late light takes all lights away.
+
+### `rig-3x` before the crowd's size
+
+This was one run on 32 cores, whose host took about 1.4 cores, seemingly of the servers' three. So capacity was 184 a second, and the burst was five times that. A ballot took 15.6 ms of the servers' CPU.
+The backlog's mean was 122 a second, and its lowest 5 s had 43. 73% were served in order, with 1.36 connections a visit.
+
+A trace of each second showed the servers' arithmetic idle for about a tenth of the time, and their compilers at work throughout. So the rate followed the host and the compiler, and not the door.
+Seats in use were often half as many again as there were, since a loan ends before a slow member's open comes. Commits then took 1 to 2 s.
+
+### The rigs against 0.6.0
+
+Both builds ran at once, on 16 cores each of one machine, with three cores for each one's servers. Each is one run, and every promise held. `rig-3x` closed at 150 s, and its host took over a core. `rig-10x` had its burst cut to 10 s, and closed at 140 s.
+Three cores served only about 200 a second, so the bursts were four and twelve times the new build's capacity. Its arithmetic is also cheaper, and the two gains were not measured apart.
+
+| | `rig-3x`: 0.6.0 | now | `rig-10x`: 0.6.0 | now |
+|---|---|---|---|---|
+| Ballots | 15,576 | 19,526 | 17,347 | 20,916 |
+| Receipts a second: best 20 s; the backlog's mean; its lowest 5 s | 152; 111; 25 | 205; 137; 25 | 206; 131; 49 | 244; 166; 57 |
+| Connections a visit | 12.5 | 1.28 | 12.6 | 1.42 |
+| Answered within twice strict order and 5 s | 72% | 74% | 72% | 81% |
+| p99, and that of strict order | 132 s; 102 s | 108 s; 94 s | 128 s; 105 s | 115 s; 103 s |
+| Servers' CPU for a ballot | 15.4 ms | 14.6 ms | 13.7 ms | 11.8 ms |
+
+**All three targets are missed here.** In both builds the rate doubles over two minutes, from about 100 a second, most likely as seven JVMs compile on three cores. The best 20 s are the last, and both the 90% and strict order are reckoned from them. The lowest 5 s come before the burst or at its start.
+So this rig needs a much longer warm-up before it can judge a door. That was not run.
+
 ## The old door's fault tests
 
 Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:

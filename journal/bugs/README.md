@@ -693,3 +693,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |
 | [B2400](B2400.md) | `status` counts the same nodes twice | fixed |
 | [B2401](B2401.md) | The default standing rule agrees to nothing | fixed |
+| [B2390](B2390.md) | An authority that lists a multiple of another's key is told that one's hidden seed | fixed |
+| [B2391](B2391.md) | A forged stretch gets any ballot vouched for | fixed |
+| [B2392](B2392.md) | Posts stay with workers that answer pings and drop ballots | open |
