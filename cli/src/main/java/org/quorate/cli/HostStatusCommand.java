@@ -81,7 +81,7 @@ final class HostStatusCommand implements Callable<Integer> {
       VoteRequest request = vote.request();
       Definition sketch = request.sketch();
       System.out.printf(
-          "%s  %-10s  closes %s  %s members  %s%n",
+          "%s  %-10s  planned close %s  %s members  %s%n",
           vote.shortId(),
           vote.state().label(),
           DisplayText.time(sketch.closes(), sketch.zone()),
