@@ -75,7 +75,7 @@ public record ListenOptions(
   }
 
   /** Callers wait at this door for their handshakes, and otherwise at a plain one. */
-  public ListenOptions behind(Door other) {
+  public ListenOptions behind(@Nullable Door other) {
     return new ListenOptions(
         address,
         identity,
