@@ -24,6 +24,7 @@ That delays arrivals too, so up to 4,500 voters come at once afterwards. Each dr
 | All real, 25%, six runs | 632 to 3,930 | 3.4 to 6.5 |
 
 On busy cores, where the servers were overloaded too, one run of 80 voters a second lost 3,900 of 4,022 before, and one lost none after.
+With 900 files, a run at 60 a second found none free 357 times, and lost nobody.
 The changes were not measured apart, and the fix has not run on many machines.
 
 ## What remains

@@ -58,7 +58,7 @@ final class LeanCall {
       status = head.status();
       headers = head.headers();
     }
-    body.write(piece.array(), piece.position(), piece.remaining());
+    body.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
     if (body.size() > request.longestAnswer()) {
       throw new Malformed("its answer is over " + request.longestAnswer() + " bytes");
     }

@@ -64,7 +64,7 @@ class BacklogTest {
         long waiting = generator.waiting();
         String seen = "%d voters had %d files and %d bytes".formatted(waiting, most, bytes);
         System.out.println(seen);
-        assertEquals(1000, waiting, 150.0, seen);
+        assertEquals(1000, (double) waiting, 150.0, seen);
         assertTrue(most >= waiting && most <= Workload.AUTHORITIES * waiting + 100, seen);
         assertTrue(bytes <= BYTES_FOR_A_VOTER * waiting, seen);
       }
