@@ -34,19 +34,21 @@ test("pages written before a notice use the servers that it adds or moves", asyn
 
   const browser = await launch(cluster.certificateHash);
   t.after(() => browser.close());
-  const page = await newDevice(browser, PHONE);
   const sealers: string[] = [];
-  page.context().on("request", (request) => {
-    if (request.url().endsWith("/respond")) sealers.push(new URL(request.url()).host);
-  });
-  // An odd member prefers the second of two servers.
-  await page.goto(`${cluster.site}#${cluster.codes[1]}`);
-  await answer(page, () => true);
-  await cast(page);
-  assert.ok(
-    sealers.some((host) => free.includes(host)),
-    `sealed at ${sealers}`,
-  );
+  const isAddedUsed = () => sealers.some((host) => free.includes(host));
+  // An odd member prefers the second of two servers. She rightly leaves it if it is cold and late,
+  // so another follows her then.
+  for (const member of [1, 3]) {
+    if (isAddedUsed()) break;
+    const page = await newDevice(browser, PHONE);
+    page.context().on("request", (request) => {
+      if (request.url().endsWith("/respond")) sealers.push(new URL(request.url()).host);
+    });
+    await page.goto(`${cluster.site}#${cluster.codes[member]}`);
+    await answer(page, () => true);
+    await cast(page);
+  }
+  assert.ok(isAddedUsed(), `sealed at ${sealers}`);
 
   const signed = readFileSync(`${cluster.election}/notices`);
   const reached = async (notices: Uint8Array) => {
