@@ -185,6 +185,38 @@ Three cores served only about 200 a second, so the bursts were four and twelve t
 **All three targets are missed here.** In both builds the rate doubles over two minutes, from about 100 a second, most likely as seven JVMs compile on three cores. The best 20 s are the last, and both the 90% and strict order are reckoned from them. The lowest 5 s come before the burst or at its start.
 So this rig needs a much longer warm-up before it can judge a door. That was not run.
 
+## In turn with 0.6.0
+
+Release 0.6.0 (250c66c7) and the new build ran in turn, three times each and 0.6.0 first, on 32 virtual cores that ran nothing else. Each table's runs shared one machine, and each cell has them in order.
+Both builds read the same workload. The new one also had `"real_share": 1`, so all voters were real in both. The builds differ in much more than the door, and the gains were not measured apart.
+
+### Freezes in turn
+
+This is `freezes-in-turn` on commit aa08694a, on an AMD EPYC of family 25 without AVX-512. Every promise held in each run, with 36,130 ballots at up to 780 a second.
+
+| | 0.6.0 | aa08694a |
+|---|---|---|
+| CPU seconds that the host took | 91; 19; 1 | 32; 11; 3 |
+| p99 of the worst 5 s, ms | 17,804; 9,421; 9,281 | 3,415; 1,101; 979 |
+| Longest wait, s | 22.1; 12.3; 17.2 | 5.1; 2.3; 1.9 |
+| Healthy p50, ms | 1,653; 257; 159 | 309; 167; 175 |
+| Healthy p99, ms | 4,854; 948; 468 | 1,204; 509; 582 |
+| Connections a visit | 3.07; 1.58; 1.53 | 1.30; 1.15; 1.14 |
+| Most who waited at once | 6,465; 2,836; 2,681 | 1,055; 360; 314 |
+| Receipts a second in a backlog's lowest 5 s | 348; 449; 493 | 738; no backlog; no backlog |
+| Answered within twice strict order and 5 s | 72%; 98%; 98% | 100% in each |
+| Hellos | 87,240; 48,895; 47,650 | 1,659; 3,197; 4,603 |
+| Masks fetched through helpers | 17,334; 8,479; 7,869 | 25; 0; 0 |
+| Slots that were not fresh | 7,646; 10,680; 11,979 | 13,297; 12,834; 12,694 |
+| Warmed CPU a ballot: authorities, ms | 13.9; 13.9; 13.7 | 13.5; 12.2; 12.1 |
+| The same: replicas | 8.9; 9.3; 9.3 | 10.8; 9.9; 9.8 |
+| The same: lights | | 0.07; 0.06; 0.06 |
+| Notes on generators that were short of CPU or memory | 10; 6; 5 | 5; 3; 5 |
+
+**Only the third run met both targets,** a p99 under 1 s in every 5 s and no wait over 5 s. The first missed both.
+The machine was over 90% busy for some seconds of every run, and for at least 17 s of 0.6.0's first. In both builds the worst 5 s rose with what the host took.
+Replicas used more CPU than 0.6.0's in every run, and the cause was not sought.
+
 ## The old door's fault tests
 
 Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:
