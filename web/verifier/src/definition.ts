@@ -16,7 +16,8 @@ import { readTerms } from "./terms.ts";
 
 export const LAST_CLOSE_MS = BigInt(Date.parse("9999-12-31T23:59:59Z"));
 const MAX_GRACE_MS = 86_400_000n;
-const ADDRESS = /^(?:[A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,5})(?:\/v1\/[0-9a-f]{32}[apr])?$/;
+const ADDRESS =
+  /^(?:[A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,5})(?:\/v1\/[0-9a-f]{32}[apr])?$/;
 
 export type Replica = { logKey: Bytes; cosignerKey: Bytes };
 export type Definition = ReturnType<typeof readDefinition>;

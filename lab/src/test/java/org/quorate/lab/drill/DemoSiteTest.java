@@ -25,6 +25,7 @@ import org.quorate.protocol.definition.Manifest;
 
 class DemoSiteTest {
   private final List<String> asked = new CopyOnWriteArrayList<>();
+  private final List<String> askedForLights = new CopyOnWriteArrayList<>();
 
   @Test
   void itRelaysToTheElectionsNodesAndNowhereElse(@TempDir Path folder) throws Exception {
@@ -51,7 +52,8 @@ class DemoSiteTest {
         DemoSite site = DemoSite.start(manifest, nodes, 0);
         HttpClient http = HttpClient.newHttpClient()) {
       Eventually.sees("the lights", () -> status(http, site, "lights"), status -> status == 200);
-      assertEquals(manifest.definition().authority(1).servers().getFirst(), asked.getFirst());
+      assertEquals(
+          manifest.definition().authority(1).servers().getFirst(), askedForLights.getFirst());
     }
   }
 
@@ -60,7 +62,7 @@ class DemoSiteTest {
     return new ForwardingNetwork(HttpNetwork.client(1)) {
       @Override
       public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-        asked.add(to.address());
+        (request.path().startsWith("/light") ? askedForLights : asked).add(to.address());
         return request.path().equals("/checkpoint")
             ? Response.text(200, "a head").now()
             : CompletableFuture.failedFuture(new Unreachable("connection refused", false));
