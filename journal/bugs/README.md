@@ -699,3 +699,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2391](B2391.md) | A forged stretch gets any ballot vouched for | fixed |
 | [B2392](B2392.md) | Posts stay with workers that answer pings and drop ballots | open |
 | [B2402](B2402.md) | `host status` gives a close that has been moved | fixed |
+| [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |

@@ -41,6 +41,8 @@ export class PostTask extends Task {
   private readonly said = new Map<number, string>();
   /** The organisations of the preferred kind whose try has ended with no verdict. */
   private readonly failed = new Set<number>();
+  /** Those that answered her search, and so got her post. The next one's answer ends that try. */
+  private readonly found = new Set<number>();
   private readonly sealer: Peer | undefined;
   private hasBegun = false;
   private unansweredTries = 0;
@@ -127,6 +129,7 @@ export class PostTask extends Task {
   private mayTurnToOthers(now: number): boolean {
     const failing = new Set(this.failed);
     const silenceCounts = this.holders === 0 && !this.isLoadProven(now);
+    if (silenceCounts) for (const number of this.found) failing.add(number);
     const preferred = this.tries.filter(({ to }) => to.isAuthority === this.prefersAuthorities);
     for (const { to, ackedAt, isWrittenOff } of preferred) {
       const lacksBoard = ackedAt !== NEVER && isWrittenOff;
@@ -204,6 +207,7 @@ export class PostTask extends Task {
   protected take({ to, question }: Try, answer: Answer | undefined): void {
     if (answer && question.kind !== this.question.kind) {
       this.leave((one) => !one.isHeard);
+      if (to.isAuthority === this.prefersAuthorities) this.found.add(to.number);
       const post = this.start(new Try(to, this.question, "connected"));
       post.forUpload = Math.floor(this.ballotBytes / SLOWEST_UPLINK);
       return;

@@ -43,6 +43,9 @@ public final class PostTask extends Task {
   /** The organisations of the preferred kind whose try has ended with no verdict. */
   private final Set<Integer> failed = new HashSet<>(0);
 
+  /** Those that answered her search, and so got her post. The next one's answer ends that try. */
+  private final Set<Integer> found = new HashSet<>(0);
+
   private @Nullable Peer sealer;
   private boolean hasBegun;
   private int unansweredTries;
@@ -165,6 +168,9 @@ public final class PostTask extends Task {
   private boolean mayTurnToOthers(long now) {
     Set<Integer> failing = new HashSet<>(failed);
     boolean silenceCounts = holders() == 0 && !isLoadProven(now);
+    if (silenceCounts) {
+      failing.addAll(found);
+    }
     for (Try one : tries) {
       boolean lacksBoard = one.ackedAt != NEVER && one.isWrittenOff;
       if (one.to.isAuthority() == prefersAuthorities && (lacksBoard || silenceCounts)) {
@@ -245,6 +251,9 @@ public final class PostTask extends Task {
     Peer node = ended.to;
     if (answer != null && !ended.ask.equals(ask)) {
       leave(one -> !one.isHeard);
+      if (node.isAuthority() == prefersAuthorities) {
+        found.add(node.number());
+      }
       start(new Try(node, ask, Way.CONNECTED, false)).forUpload = ballotBytes / SLOWEST_UPLINK;
       return;
     }

@@ -48,6 +48,9 @@ final class PlayedNodes {
   long boardReturnsAt = Long.MAX_VALUE;
   boolean hasVoted;
 
+  /** Whether authorities answer all else, and say nothing to a post. */
+  boolean authoritiesIgnorePosts;
+
   /** Whether honest servers have had a line in the last minute, and so want no ticket. */
   boolean admitAll;
 
@@ -111,6 +114,9 @@ final class PlayedNodes {
 
   private void serve(Try request) {
     connected.add(request.to);
+    if (authoritiesIgnorePosts && request.to.isAuthority() && request.ask instanceof Ask.Post) {
+      return;
+    }
     switch (conductOf(request)) {
       case SILENT, STALL, FALSE_SILENCE, MANY_SERVERS -> {}
       case REFUSES, LARGE_ANSWERS -> send(request, 0, () -> visit.lose(request));

@@ -67,6 +67,16 @@ final class PostTaskTest {
     assertTrue(her.told.contains(Delay.BOARD_IS_SLOW));
   }
 
+  @ParameterizedTest
+  @CsvSource({"LIGHTS", "NONE"})
+  void authoritiesThatGreetHerAndIgnoreHerPostDoNotKeepHerFromTheReplicas(Serves serves) {
+    her.site.serves = serves;
+    her.nodes.authoritiesIgnorePosts = true;
+    her.castAtOnce();
+    her.finishBy(20_000, "her receipt");
+    assertTrue(toReplicas() > 0);
+  }
+
   @Test
   void aBoardThatTheLightsShowToBeSlowGetsNoCopies() {
     her.nodes.boardStallsAt = -10_000;
