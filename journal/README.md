@@ -194,7 +194,6 @@ The line replaced these three designs. They show what it had to avoid.
 | [version-3-against-0.5.0](version-3-against-0.5.0.md) | What version 3 gains when sites fail, and what it costs |
 | [the-slowest-in-a-hundred](the-slowest-in-a-hundred.md) | Who makes up the healthy p99, and why no small change saves CPU |
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
-| [modules](modules.md) | How two large modules became nine, and what that cost |
 | [where-the-time-goes](where-the-time-goes.md) | The peak on 128 cores beside its limits: who is busy, who waits, and what stands in the way |
 | [sites-fail-on-many-machines](sites-fail-on-many-machines.md) | Who waits when far sites fail at the peak, and what bounds each miss |
 | [cheaper-generators](cheaper-generators.md) | What a played voter costs, and how long a drill holds its machines |
