@@ -137,18 +137,25 @@ async function review(tab: Tab): Promise<void> {
   await tab.press("Review my answers");
 }
 
+/** The most connections that one whole visit makes to one server. */
+async function connectionsOfAVisit(tab: Tab): Promise<number> {
+  await tab.driver.goto(nextLink());
+  // She reads until her hello is answered. An open during its handshake would connect again.
+  await tab.see(/^(?!.*Not yet checked if you have voted\.(?! That)).*Review my answers/s);
+  await review(tab);
+  await tab.see(/Cast my ballot\n/);
+  for (const { ciphers } of doorman.visits)
+    engines.set(ciphers, engines.get(ciphers) ?? tab.engine);
+  await tab.press("Cast my ballot");
+  await tab.see("Your ballot is cast");
+  // On a busy machine a look-up misses or a receipt is overdue, and she calls the other one too.
+  const hosts = hostsOf(tab);
+  return Math.max(...hosts.map((one) => hosts.filter((host) => host === one).length));
+}
+
 test("a whole visit takes one connection to her sealer, or in WebKitGTK one for each request", async (t) => {
   for (const tab of tabs) {
-    await tab.driver.goto(nextLink());
-    await review(tab);
-    await tab.see(/Cast my ballot\n/);
-    for (const { ciphers } of doorman.visits)
-      engines.set(ciphers, engines.get(ciphers) ?? tab.engine);
-    await tab.press("Cast my ballot");
-    await tab.see("Your ballot is cast");
-    // On a busy machine a look-up misses or a receipt is overdue, and she calls the other one too.
-    const hosts = hostsOf(tab);
-    const most = Math.max(...hosts.map((one) => hosts.filter((host) => host === one).length));
+    const most = await connectionsOfAVisit(tab);
     if (tab.engine === "WebKit") assert.ok(most >= 1 && most <= REQUESTS, tally());
     else assert.equal(most, 1, tally());
   }
