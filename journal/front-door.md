@@ -217,6 +217,43 @@ This is `freezes-in-turn` on commit aa08694a, on an AMD EPYC of family 25 withou
 The machine was over 90% busy for some seconds of every run, and for at least 17 s of 0.6.0's first. In both builds the worst 5 s rose with what the host took.
 Replicas used more CPU than 0.6.0's in every run, and the cause was not sought.
 
+### A burst on three cores
+
+This is `rig-3x` on commit 8b9550aa, on the same kind of processor. The close was moved from 180 s to 100 s, to shorten the runs. The arrivals, which end at 85 s, were unchanged. Every promise held in each run, and no generator was short of anything.
+Three cores served far fewer than the 300 a second that the workload assumes. So the burst of 900 was 7 to 8 times 0.6.0's best rate, and 4 to 5 times the new build's.
+The close then answered most members with a refusal. That caps the waits and flatters the share in order, so neither compares with a full run's.
+
+| | 0.6.0 | 8b9550aa |
+|---|---|---|
+| CPU seconds that the host took | 72; 41; 29 | 13; 5; 1 |
+| Ballots | 9,900; 9,065; 9,690 | 12,872; 13,071; 14,526 |
+| Cast in time, and refused by the close | 21,905; 22,742; 22,115 | 18,940; 18,740; 17,285 |
+| Receipts a second: best 20 s | 123; 115; 123 | 186; 176; 203 |
+| The backlog's mean | 107; 95; 105 | 146; 156; 168 |
+| Its lowest 5 s | 66; 51; 51 | 73; 74; 76 |
+| The second at which those fell | 25; 11; 26 | 24; 27; 27 |
+| Its lowest 5 s from 35 s on, in fixed windows | 92; 68; 82 | 125; 105; 133 |
+| Most who waited at once | 23,920; 24,593; 23,954 | 22,909; 22,620; 21,787 |
+| Connections a visit | 9.63; 9.86; 9.64 | 1.36; 1.30; 1.32 |
+| Hellos | 290,196; 297,117; 291,079 | 2,139; 4,977; 2,989 |
+| Opens | 15,431; 15,536; 15,534 | 41,463; 39,511; 39,933 |
+| Answered within twice strict order and 5 s | 90.0%; 87.9%; 89.4% | 91.1%; 94.3%; 95.2% |
+| p99 to any answer, s | 84; 86; 85 | 65; 66; 66 |
+| That of strict order, s | 63; 63; 63 | 57; 58; 56 |
+| p99 of the worst 5 s, s | 87; 90; 89 | 68; 67; 68 |
+| Longest wait, s | 92; 92; 93 | 71; 71; 70 |
+| p50 to a receipt, s | 16.0; 16.3; 15.7 | 28.6; 28.1; 26.3 |
+| p99 to a receipt, s | 64; 66; 64 | 60; 61; 59 |
+| From the close to the last answer for those who waited, s | 26; 27; 27 | 30; 29; 27 |
+| Longest wait of one who cast after the close, s | 7.9; 9.5; 11.9 | 30.1; 29.1; 27.1 |
+| Warmed CPU a ballot: authorities, ms | 19.5; 21.9; 20.8 | 17.9; 18.2; 14.4 |
+| The same: replicas | 15.1; 16.7; 15.4 | 9.5; 9.8; 8.3 |
+| The same: lights | | 0.33; 0.40; 0.24 |
+
+**The targets for the rate and for connections are missed in every run, and that for order in two.** The lowest 5 s have 37 to 42% of the best rate, and fall at the burst's start. Later windows still dip to between 60 and 67%.
+The host took more from each of 0.6.0's runs than from any of the new build's, so part of the gap in rates may be the host's.
+Two figures are worse than 0.6.0's: the median wait of those who got a receipt, and the wait for a refusal after the close. Their causes were not traced.
+
 ## The old door's fault tests
 
 Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:
