@@ -35,6 +35,8 @@ import org.quorate.authority.AuthorityPart;
 import org.quorate.base.testing.Eventually;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.posting.Duty;
+import org.quorate.boardclient.posting.Pulse;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.Cli;
@@ -193,6 +195,7 @@ class NoticeCommandTest {
   }
 
   @Test
+  @Timeout(300) // A minute of that is the added worker's time as a new one.
   void anAddedServerAndWorkerAreUsedByBoothsMembersAtHomeAndOtherNodes() throws Exception {
     String server = ports.nextAddress();
     for (int again = 0; again < 2; again++) {
@@ -212,9 +215,16 @@ class NoticeCommandTest {
     // second.
     replica("worker", 2, ReplicaPart.worker(2));
     Manifest manifest = election.folder().manifest();
-    awaitFirstHealth(
+    AddressBook book =
         Directory.read(
-            manifest, new AddressBook(manifest.definition()), operators.resolve(Directory.FILE)));
+            manifest, new AddressBook(manifest.definition()), operators.resolve(Directory.FILE));
+    awaitFirstHealth(book);
+    Endpoint added = book.place(book.publicPorts(2).get(1));
+    Eventually.sees(
+        "the added worker on duty",
+        Duration.ofMinutes(3),
+        () -> ask(added, Request.get(Pulse.PATH)),
+        reply -> reply.status() == 200 && Duty.decode(reply.body()).workers().contains(1));
 
     voteUntilServed(() -> booth, "server respond", "worker ballots");
     served.remove("worker ballots");

@@ -29,10 +29,13 @@ public record Request(
   /** A short text that one node has another remember. */
   public static final String MARK = "mark";
 
+  /** The header in which a worker tells its sequencer its load. */
+  public static final String WORKER_LOAD = "worker-load";
+
   static final String RANGE = "range";
 
   /** The only headers that a server gives to its handler. */
-  static final List<String> HANDED_ON = List.of(RANGE, MARK);
+  static final List<String> HANDED_ON = List.of(RANGE, MARK, WORKER_LOAD);
 
   /**
    * The bytes of answer that a request takes unless it asks for more: enough for any proof or

@@ -235,7 +235,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 PeerProtocol.FEED,
                 2,
                 (request, asked) -> {
-                  String load = request.headers().get(SequencerPaths.LOAD);
+                  String load = request.headers().get(Request.WORKER_LOAD);
                   if (load != null) {
                     report(WorkerLoad.parse(load));
                   }

@@ -91,7 +91,7 @@ final class RemoteSequencer implements Ordering {
     Request request = Request.get(paths.of(PeerProtocol.FEED + position + "/" + headSize));
     WorkerLoad latest = load;
     if (latest != null) {
-      request = request.withHeader(SequencerPaths.LOAD, latest.text());
+      request = request.withHeader(Request.WORKER_LOAD, latest.text());
     }
     return peers
         .send(

@@ -42,9 +42,6 @@ public final class SequencerPaths {
   /** A header of a feed: whether the sequencer has a use for {@link #ACKED}. */
   public static final String WANTS_ACKS = "wants-acks";
 
-  /** A header of a poll for a feed: the worker's load. */
-  public static final String LOAD = "worker-load";
-
   /** A header of a feed: the numbers of the workers on duty, from 0, with spaces between. */
   public static final String ON_DUTY = "on-duty";
 
