@@ -72,3 +72,8 @@ A profile of one replica of a fleet at 9,000 a second, on 1.64 cores:
 
 Outside verifying, no one function of ours has over 4%: hashing leaves has 3.6. We changed none of these.
 In a young election at 600 a second, random bytes for the disk's reserve took 3% of the board. They are now drawn eight at a time, which was not measured again.
+
+## What the figures left out
+
+They were measured before [B2421](bugs/B2421.md) was fixed. No report of a worker in its own process then reached its sequencer, so each replica had one worker on duty whatever its load.
+The batches' size with several on duty has not been measured.

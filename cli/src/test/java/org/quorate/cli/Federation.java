@@ -125,8 +125,8 @@ final class Federation {
             Thread.getAllStackTraces().keySet().stream()
                 .filter(
                     thread ->
-                        thread.getThreadGroup() != null
-                            && thread.getThreadGroup().getName().contains(" of vote "))
+                        thread.getThreadGroup() instanceof ThreadGroup group
+                            && group.getName().contains(" of vote "))
                 .map(Thread::getName)
                 // A vote's node may be the first to use one of the process's own threads.
                 .filter(name -> !name.matches("ForkJoinPool.*|net.*|headroom|VirtualThread.*"))
