@@ -42,6 +42,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.testing.Eventually;
 import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
@@ -116,7 +117,8 @@ class DeskPagesTest extends ServedDeskFixture {
     carl.get("/member?id=05");
     assertHolds("that ballot stands", carl.post("/new-code"));
     roll(0, 1, "revoke", "04");
-    assertHolds("Taken off", carl.get("/member?id=04"));
+    // The desk may have last looked while the command's change was under way.
+    Eventually.says("Taken off", () -> carl.get("/member?id=04"));
     assertHolds("<td>(command)<td>Taken off the roll<td>04<td>Done", olive.get("/log"));
     roll(1, 1, "revoke", "05");
     assertHolds("<td>Taken off the roll<td>05<td>Failed", olive.get("/log"));
