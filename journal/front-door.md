@@ -254,6 +254,29 @@ The close then answered most members with a refusal. That caps the waits and fla
 The host took more from each of 0.6.0's runs than from any of the new build's, so part of the gap in rates may be the host's.
 Two figures are worse than 0.6.0's: the median wait of those who got a receipt, and the wait for a refusal after the close. Their causes were not traced.
 
+### A healthy minute
+
+This is `far-sites-short` with no fault and 600 members a second, on commit 363a31ff and the same kind of processor. Round trips are 60 ms, and one member in 20 is hasty. Every promise held in each run, and none had a backlog.
+
+| | 0.6.0 | 363a31ff |
+|---|---|---|
+| CPU seconds that the host took | 29; 14; 1 | 10; 8; 4 |
+| Ballots | 30,243; 30,257; 30,249 | 30,270; 30,259; 30,239 |
+| p50, ms | 345; 338; 335 | 347; 345; 344 |
+| p99, ms | 810; 759; 745 | 580; 579; 576 |
+| The same: the hasty | 986; 881; 857 | 722; 728; 712 |
+| The same: the others | 510; 405; 380 | 410; 410; 401 |
+| p99 of the worst 5 s, ms | 1,023; 849; 805 | 633; 651; 676 |
+| Longest wait, ms | 1,246; 1,132; 994 | 1,004; 892; 1,063 |
+| Connections a visit | 1.06 in each | 1.07 in each |
+| Warmed CPU a ballot: all servers, ms | 24.0; 23.2; 23.9 | 22.1; 20.5; 20.9 |
+| The same: authorities | 12.0; 11.7; 12.2 | 11.6; 10.7; 10.9 |
+| The same: replicas | 12.0; 11.6; 11.7 | 10.5; 9.8; 9.9 |
+| The same: lights, which are counted apart | | 0.08; 0.08; 0.07 |
+| Generators that were short of CPU, for 1 or 2 s | 3; 1; 3 | 0; 0; 4 |
+
+By the medians, the servers use 87% of 0.6.0's CPU. The p99 fell because the hasty wait less. The p50 is 2 to 9 ms longer in each pair.
+
 ## The old door's fault tests
 
 Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:
