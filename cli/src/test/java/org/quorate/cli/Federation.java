@@ -124,9 +124,10 @@ final class Federation {
         () ->
             Thread.getAllStackTraces().keySet().stream()
                 .filter(
-                    thread ->
-                        thread.getThreadGroup() instanceof ThreadGroup group
-                            && group.getName().contains(" of vote "))
+                    thread -> {
+                      ThreadGroup group = thread.getThreadGroup();
+                      return group != null && group.getName().contains(" of vote ");
+                    })
                 .map(Thread::getName)
                 // A vote's node may be the first to use one of the process's own threads.
                 .filter(name -> !name.matches("ForkJoinPool.*|net.*|headroom|VirtualThread.*"))
