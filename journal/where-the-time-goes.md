@@ -4,7 +4,7 @@
 
 ## The questions
 
-One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load. Each question was written before its run.
+One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load. The questions of A, B and C were written before their runs. D and E followed on C's machines, and theirs were written afterwards.
 
 | run | question | workload | commit | EPYC family | answer |
 |---|---|---|---|---|---|
