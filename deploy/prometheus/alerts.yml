@@ -10,6 +10,35 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: It does not answer. Restart it."
 
+      # The next three are the findings of `quorate status --metrics`, about the whole election.
+      - alert: QuorateElectionInTrouble
+        expr: quorate_election_problems > 0
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Members cannot vote, will not be served in time, or the count is held up. Run quorate status."
+
+      - alert: QuorateNoMarginLeft
+        expr: quorate_election_last_margin == 1
+        for: 20s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: One more failure stops the election. quorate status says whom to ring."
+
+      - alert: QuorateBrowsersRefuse
+        expr: quorate_election_refused_addresses > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Browsers refuse {{ $value }} of the nodes' addresses. quorate status says why."
+
+      - alert: QuorateUnheard
+        expr: quorate_fault{kind="unheard"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: The other authorities find it silent. Check its firewall and its proxy."
+
       - alert: QuorateNotReady
         expr: quorate_state{state=~"starting|joining|cut_off"} == 1
         for: 2m

@@ -10,3 +10,5 @@ scrape_configs:
     scrape_interval: 10s
     static_configs:
       - targets: ["127.0.0.1:9464", "127.0.0.1:9465"]
+      # quorate status --election election --metrics 127.0.0.1:9466
+      - targets: ["127.0.0.1:9466"]

@@ -372,6 +372,7 @@ public final class AuthorityNode implements AutoCloseable {
     Metrics metrics = new Metrics();
     CastingServer casting =
         servers().contains(address) ? startCasting(address, board, routes, metrics) : null;
+    LightSource light = casting == null ? null : showLight(address, casting, routes);
     Supplier<Health> outside =
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
@@ -417,6 +418,7 @@ public final class AuthorityNode implements AutoCloseable {
                     : gate.health())
                 .and(around.get())
                 .and(casting == null ? Health.READY : casting.health())
+                .and(light == null ? Health.READY : light.health())
                 .noting(casting == null ? "" : casting.describeLine());
     Parameters parameters = self.parameters();
     int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
@@ -469,7 +471,6 @@ public final class AuthorityNode implements AutoCloseable {
                 new Endpoint(network.place(address, self.keys().tls()), self.keys().tls().pin())));
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
-    showLight(address, casting, routes);
     CloseWatch watch = new CloseWatch(self, network, hours);
     watch.addTo(routes);
     repeat(CHORES_EVERY, watch::poll);
@@ -480,7 +481,7 @@ public final class AuthorityNode implements AutoCloseable {
     return casting;
   }
 
-  private void showLight(String address, CastingServer casting, Routes routes) {
+  private LightSource showLight(String address, CastingServer casting, Routes routes) {
     PublicCertificate certificate = config.certificate();
     var server =
         new LightSource.Server(
@@ -494,6 +495,7 @@ public final class AuthorityNode implements AutoCloseable {
     LightSource light = new LightSource(self, server, network, config.clock(), uptime);
     light.addTo(routes);
     repeat(LightSource.TICK, light::tick);
+    return light;
   }
 
   private void repeat(Duration every, Runnable task) {

@@ -1,5 +1,14 @@
 package org.quorate.cli;
 
+import org.quorate.operations.BrowserCheck;
+import java.util.concurrent.CountDownLatch;
+import org.quorate.operations.ElectionWatch;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.OperatorPort;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.operations.StatusMetrics;
+import org.quorate.net.TlsIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -30,7 +39,8 @@ import tools.jackson.databind.node.ObjectNode;
     footer = {
       "%nExits 1, and says why, if members cannot vote or will not be served in time,",
       "the close or the count is held up, or the board has gone back or forked.",
-      "It needs only the manifest.",
+      "Exits 3 if it goes on, but one more failure would stop it or browsers refuse",
+      "every authority. It needs only the manifest.",
       "%nExamples:",
       "  quorate status --election election",
       "  quorate status --election election --json"
@@ -59,6 +69,12 @@ final class StatusCommand implements Callable<Integer> {
       description = "Exit 1 also unless every row and every shard is up, as after an upgrade.")
   private boolean allUp;
 
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Keep watching, and serve the findings at /metrics there, for the alerts.")
+  private @Nullable String metrics;
+
   private Manifest manifest() throws IOException {
     if (!place.contains("://")) {
       return ElectionFolder.readManifest(Path.of(place));
@@ -80,13 +96,19 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Manifest manifest = manifest();
     if (!manifest.definition().makesBallots()) {
       System.err.println(manifest.definition().whyNoBallots());
     }
+    if (metrics != null) {
+      serve(manifest, metrics);
+    }
     try (Network network = VotingSite.network(HttpNetwork.knocking(), manifest, place)) {
-      ClusterStatus found = new StatusProbe(manifest, network).ask(Instant.now());
+      ClusterStatus asked = new StatusProbe(manifest, network).ask(Instant.now());
+      BrowserCheck browsers = new BrowserCheck();
+      browsers.tryAll(asked, Instant.now());
+      ClusterStatus found = browsers.addTo(asked);
       ClusterStatus status = allUp ? found.needingAllUp() : found;
       LightCheck lights = lights(manifest);
       List<String> castNames = CastNames.faults(manifest, network);
@@ -101,7 +123,24 @@ final class StatusCommand implements Callable<Integer> {
         }
         castNames.forEach(fault -> System.out.println(SafeText.spelled(fault)));
       }
-      return status.problems().isEmpty() ? 0 : 1;
+      return !status.problems().isEmpty() ? 1 : status.outlook().needsAction() ? 3 : 0;
+    }
+  }
+
+  /** Runs until the process is stopped. */
+  private void serve(Manifest manifest, String address) throws IOException, InterruptedException {
+    try (Network network = VotingSite.network(HttpNetwork.client(1), manifest, place);
+        OperatorPort port = new OperatorPort(network, address);
+        ElectionWatch watch =
+            new ElectionWatch(manifest, network, InstantSource.system(), (_, _) -> {})) {
+      port.observe(
+          ListenOptions.open(address, TlsIdentity.generate(), 0),
+          new Routes()
+              .get(
+                  Routes.METRICS,
+                  _ -> Response.text(200, watch.latest().map(StatusMetrics::of).orElse("")).now()));
+      System.out.println("Watching. The metrics are at http://" + address + Routes.METRICS);
+      new CountDownLatch(1).await();
     }
   }
 }

@@ -28,6 +28,11 @@ public record NodeFault(Kind kind, String cause) {
     SHARD_MISSING(State.READY),
     /** At a standing service, one of its votes has a fault. The others are served. */
     VOTE_IN_TROUBLE(State.READY),
+    /**
+     * The other authorities find it silent, though it hears them. It is only a warning, or a load
+     * balancer that goes by its health would keep them from it for good.
+     */
+    UNHEARD(State.READY),
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
     /** A board that has started as a whole waits for authorities to show their saved heads. */

@@ -37,7 +37,8 @@ public record ClusterStatus(
     List<Node> authorities,
     List<Node> replicas,
     List<String> problems,
-    List<String> claims) {
+    List<String> claims,
+    Outlook outlook) {
   static final int VERSION = 1;
 
   /**
@@ -48,6 +49,10 @@ public record ClusterStatus(
     List<String> all = new ArrayList<>(problems);
     authorities.forEach(node -> all.addAll(node.notUp("Authority")));
     replicas.forEach(node -> all.addAll(node.notUp("Replica")));
+    return with(all, outlook);
+  }
+
+  ClusterStatus with(List<String> otherProblems, Outlook other) {
     return new ClusterStatus(
         version,
         election,
@@ -61,8 +66,9 @@ public record ClusterStatus(
         opened,
         authorities,
         replicas,
-        all,
-        claims);
+        otherProblems,
+        claims,
+        other);
   }
 
   /** By the local clock, until the board has a close entry. */
@@ -143,6 +149,15 @@ public record ClusterStatus(
       @Nullable String cause,
       List<NodeFault> faults,
       @Nullable LineStatus line) {
+    /** Whether members call it to make their ballots. */
+    boolean serves() {
+      return role.contains("server");
+    }
+
+    boolean answered() {
+      return state != State.DOWN && state != State.BUSY && state != State.UNKNOWN;
+    }
+
     Part with(State other, String why) {
       return new Part(role, address, other, behind, why, faults, line);
     }

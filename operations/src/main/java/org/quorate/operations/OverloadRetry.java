@@ -29,9 +29,16 @@ final class OverloadRetry {
 
   private final Network network;
   private final Duration timeout;
+  private final Duration patience;
   private volatile boolean heardSoon;
 
   OverloadRetry(Network network, Duration timeout) {
+    this(network, timeout, PATIENCE);
+  }
+
+  /** It asks again for as long as its {@code patience}. */
+  OverloadRetry(Network network, Duration timeout, Duration patience) {
+    this.patience = patience;
     this.network = network;
     this.timeout = timeout;
   }
@@ -63,7 +70,7 @@ final class OverloadRetry {
 
   CompletableFuture<Response> get(Endpoint node, String path) {
     CompletableFuture<Response> answer = new CompletableFuture<>();
-    knock(node, Request.get(path), System.nanoTime() + PATIENCE.toNanos(), null, answer);
+    knock(node, Request.get(path), System.nanoTime() + patience.toNanos(), null, answer);
     return answer;
   }
 

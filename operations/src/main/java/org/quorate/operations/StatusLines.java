@@ -1,5 +1,8 @@
 package org.quorate.operations;
 
+import org.quorate.protocol.lights.Light;
+import org.quorate.operations.LineForecast.Ending;
+import java.util.function.ToIntFunction;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
@@ -43,11 +46,11 @@ record StatusLines(List<Node> authorities) {
       return 0;
     }
     return line.quotedWaitMs() >= 0
-        ? line.quotedWaitMs()
+        ? Math.min(line.quotedWaitMs(), Light.LONGEST)
         : line.longestWaitMs() < STANDS_STILL_AFTER.toMillis() ? 0 : Long.MAX_VALUE;
   }
 
-  long members() {
+  private long members() {
     return authorities.stream().flatMap(StatusLines::lines).mapToLong(StatusLines::members).sum();
   }
 
@@ -78,38 +81,77 @@ record StatusLines(List<Node> authorities) {
     return 2 * reports.stream().filter(report -> report == silent).count() > reports.size();
   }
 
+  /** Whether so many find it silent that members pass it over, as they do by the lights. */
+  boolean isOut(int authority, Definition definition) {
+    return authorities.stream()
+            .filter(a -> a.number() != authority && lines(a).findAny().isPresent())
+            .filter(a -> lines(a).allMatch(line -> line.silent().contains(authority)))
+            .count()
+        >= definition.threshold();
+  }
+
+  LineForecast forecast(Definition definition, Instant deadline, Instant now) {
+    LineStatus line = typical().orElse(LineStatus.NONE);
+    long wait = waitMs(line);
+    boolean standsStill = wait == Long.MAX_VALUE;
+    long clearsIn = standsStill ? -1 : LineStatus.timeToServe(wait, line.load().growth());
+    long left = Duration.between(now, deadline).toMillis();
+    Ending ending;
+    if (standsStill || wait == 0) {
+      ending = standsStill ? Ending.STANDS_STILL : Ending.NO_LINE;
+    } else if (clearsIn <= left) {
+      ending = Ending.BEFORE_DEADLINE;
+    } else {
+      ending = clearsIn <= left + definition.grace().toMillis() ? Ending.IN_GRACE : Ending.AFTER_GRACE;
+    }
+    return new LineForecast(
+        ending,
+        members(),
+        standsStill ? Math.clamp(line.longestWaitMs(), 0, Light.LONGEST) : wait,
+        clearsIn,
+        line.load().growth(),
+        middle(LineStatus.Load::busy),
+        middle(LineStatus.Load::receiptMs));
+  }
+
+  /** The mean of each authority's servers, and of those the middle one. */
+  private int middle(ToIntFunction<LineStatus.Load> figure) {
+    double[] means =
+        authorities.stream()
+            .flatMapToDouble(a -> lines(a).map(LineStatus::load).mapToInt(figure).average().stream())
+            .sorted()
+            .toArray();
+    return means.length == 0 ? 0 : (int) Math.round(means[means.length / 2]);
+  }
+
   /** Says so if the members who wait will not all be served in time. */
-  Optional<String> problem(Definition definition, Phase phase, Instant deadline, Instant now) {
-    if (phase != Phase.OPEN && phase != Phase.CLOSING) {
+  Optional<String> problem(
+      Definition definition, Phase phase, LineForecast line, Instant deadline, Instant now) {
+    // The grace period serves only those whom a server knows to have come before the deadline.
+    Ending late = phase == Phase.OPEN ? Ending.IN_GRACE : Ending.AFTER_GRACE;
+    if ((phase != Phase.OPEN && phase != Phase.CLOSING) || line.ending().compareTo(late) < 0) {
       return Optional.empty();
     }
-    // The grace period serves only those who reached a server before the deadline.
     Instant end = phase == Phase.OPEN ? deadline : deadline.plus(definition.grace());
-    return typical()
-        .filter(line -> waitMs(line) > Math.max(0, Duration.between(now, end).toMillis()))
-        .map(
-            line ->
-                waitMs(line) == Long.MAX_VALUE
-                    ? "The line of members is not moving: %s. Unless that is mended soon, it will outlast the deadline.%s"
-                        .formatted(shortage(line), ADVICE)
-                    : "The line of members will outlast the deadline: the wait is about %s, and %s are left.%s"
-                        .formatted(
-                            length(waitMs(line)),
-                            length(Duration.between(now, end).toMillis()),
-                            ADVICE));
+    return Optional.of(
+        line.ending() == Ending.STANDS_STILL
+            ? "The line of members is not moving: %s. Unless that is mended soon, it will outlast the deadline.%s"
+                .formatted(shortage(typical().orElseThrow()), ADVICE)
+            : "The line of members will outlast the deadline: the wait is about %s, and %s are left.%s"
+                .formatted(
+                    length(line.clearsInMs()), length(Duration.between(now, end).toMillis()), ADVICE));
   }
 
   /** For the head of the table, if anyone waits. */
-  Optional<String> summary() {
-    long wait = typical().map(StatusLines::waitMs).orElse(0L);
-    return members() == 0
+  static Optional<String> summary(LineForecast line) {
+    return line.waiting() == 0
         ? Optional.empty()
         : Optional.of(
             "Members waiting: "
-                + DisplayText.count(members())
-                + (wait == 0 || wait == Long.MAX_VALUE
+                + DisplayText.count(line.waiting())
+                + (line.clearsInMs() <= 0
                     ? ""
-                    : ". One who comes now waits about " + length(wait)));
+                    : ". One who comes now waits about " + length(line.clearsInMs())));
   }
 
   /** For one server's row. */

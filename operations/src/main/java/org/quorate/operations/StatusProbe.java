@@ -1,5 +1,6 @@
 package org.quorate.operations;
 
+import java.util.function.UnaryOperator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -69,13 +70,20 @@ public final class StatusProbe {
   private final Manifest manifest;
   private final Definition definition;
   private final Directory network;
+  private final Network asking;
   private OverloadRetry knocking;
 
   public StatusProbe(Manifest manifest, Network network) {
+    this(manifest, Directory.of(network, manifest), null);
+  }
+
+  /** With {@code recent}, it is for {@link #glance}. */
+  StatusProbe(Manifest manifest, Directory network, @Nullable RecentAnswers recent) {
     this.manifest = manifest;
     this.definition = manifest.definition();
-    this.network = Directory.of(network, manifest);
-    this.knocking = new OverloadRetry(this.network, OverloadRetry.TIMEOUT);
+    this.network = network;
+    asking = recent == null ? network : recent;
+    knocking = new OverloadRetry(asking, OverloadRetry.TIMEOUT, Duration.ZERO);
   }
 
   /**
@@ -94,12 +102,31 @@ public final class StatusProbe {
     return network.book().tag().equals(notices) ? status : askListed(now);
   }
 
+  /**
+   * The same from recent answers, so it waits for no node. It asks the authorities for the deadline
+   * only while the board has no quorum.
+   */
+  ClusterStatus glance(Instant now, boolean orders) {
+    return judge(
+        now,
+        CompletableFuture.completedFuture(orders),
+        said -> said.byQuorum() ? said : askKnownLog().with(said, 0));
+  }
+
   private ClusterStatus askListed(Instant now) {
-    CompletableFuture<Boolean> orders = probeBoard();
+    KnownLog known = askKnownLog();
+    return judge(now, probeBoard(), said -> known.with(said, 0));
+  }
+
+  private KnownLog askKnownLog() {
+    return new KnownLog(new BoardQuery(manifest, asking), knocking.timeout());
+  }
+
+  private ClusterStatus judge(
+      Instant now, CompletableFuture<Boolean> orders, UnaryOperator<BoardQuery.Standing> known) {
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
-    ClosingStatus closing = new ClosingStatus(definition, network, knocking.timeout());
-    KnownLog known = new KnownLog(new BoardQuery(manifest, network), knocking.timeout());
+    ClosingStatus closing = new ClosingStatus(definition, asking, knocking.timeout());
 
     // A worker that has not read its log yet shows only the manifest.
     List<ReplicaStatus> answered =
@@ -111,7 +138,7 @@ public final class StatusProbe {
     boolean byQuorum =
         answered.stream().filter(ReplicaStatus::serves).count() >= definition.quorum();
     BoardQuery.Standing said = standing(latest, byQuorum);
-    BoardQuery.Standing log = known.with(said, 0);
+    BoardQuery.Standing log = known.apply(said);
     List<ReplicaStatus> board =
         said.closed() == log.closed()
             ? latest
@@ -148,7 +175,8 @@ public final class StatusProbe {
             closing.excluded(),
             Futures.join(orders, LONGEST),
             () -> anyReplicaServes(size));
-    lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
+    LineForecast line = lines.forecast(definition, deadline, now);
+    lines.problem(definition, phase, line, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened, !board.isEmpty()));
     List<String> claims = shortfalls.claims();
     claims.addAll(closing.claims());
@@ -169,7 +197,8 @@ public final class StatusProbe {
         authorities,
         replicas,
         problems,
-        claims);
+        claims,
+        shortfalls.outlook(phase, opened, closing.excluded(), orders.join(), line));
   }
 
   /** A ballot needs only one worker that can get it ordered. */
@@ -353,10 +382,10 @@ public final class StatusProbe {
    */
   private static Node asPeersSee(Node authority, StatusLines lines) {
     int j = authority.number();
-    boolean lone = authority.parts().stream().filter(StatusProbe::isServer).count() == 1;
+    boolean lone = authority.parts().stream().filter(Part::serves).count() == 1;
     List<Part> parts = new ArrayList<>();
     for (Part part : authority.parts()) {
-      boolean unreached = isServer(part) && StatusProblems.UNREACHED.contains(part.state());
+      boolean unreached = part.serves() && StatusProblems.UNREACHED.contains(part.state());
       if (unreached && lines.mostFindSilent(j)) {
         parts.add(part.with(State.DOWN, "no answer, and the other authorities find it silent"));
       } else if (unreached && lone && lines.mostHear(j)) {
@@ -366,10 +395,6 @@ public final class StatusProbe {
       }
     }
     return new Node(j, authority.name(), parts);
-  }
-
-  private static boolean isServer(Part part) {
-    return part.role().contains("server");
   }
 
   private <T> Reply<T> read(

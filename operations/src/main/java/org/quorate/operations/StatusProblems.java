@@ -1,5 +1,8 @@
 package org.quorate.operations;
 
+import org.quorate.operations.Outlook.Service;
+import org.quorate.operations.ClusterStatus.Part;
+import java.util.function.Predicate;
 import static java.util.stream.Collectors.joining;
 import static org.quorate.net.NodeFault.Kind.CATCHING_UP;
 import static org.quorate.net.NodeFault.Kind.FEW_AUTHORITIES;
@@ -62,9 +65,7 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
         problems.add(grave.getValue().formatted(count));
       }
     }
-    boolean finished =
-        phase == Phase.CLOSED
-            && opened.stream().filter(j -> !excluded.contains(j)).count() >= definition.threshold();
+    boolean finished = isCounted(phase, opened, excluded);
     if (!orders && !(finished && recordIsServed.getAsBoolean())) {
       problems.add(whyNoOrder());
       if (isVouchedFor(State.JOINING)) {
@@ -76,12 +77,8 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
     int threshold = definition.threshold();
     boolean casting = phase == Phase.NOT_OPEN || phase == Phase.OPEN;
     if (casting) {
-      int needed = Math.max(threshold, authorities.size() - threshold + 1);
-      List<Node> serving =
-          authorities.stream()
-              .filter(
-                  a -> seals(a) || lacksOnly(a, "server", FEW_AUTHORITIES, NO_BOARD, CATCHING_UP))
-              .toList();
+      int needed = neededToCast();
+      List<Node> serving = serving();
       if (serving.size() < needed) {
         problems.add(
             tooFew(
@@ -99,18 +96,7 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
                 .formatted(needed));
       }
     }
-    List<Node> counting =
-        authorities.stream()
-            .filter(a -> !excluded.contains(a.number()))
-            .filter(
-                a ->
-                    opened.contains(a.number())
-                        || anyUp(a, "counter")
-                        || lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP)
-                        || (!orders
-                            && lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP, NO_BOARD))
-                        || ((casting || !orders) && isCatchingUp(a, "counter")))
-            .toList();
+    List<Node> counting = counting(opened, excluded, casting, orders);
     if (counting.size() < threshold && (openings != null || phase != Phase.CLOSED)) {
       problems.add(
           tooFew(
@@ -121,6 +107,72 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
               "The count needs %d authorities and has %d.".formatted(threshold, counting.size())));
     }
     return problems;
+  }
+
+  private boolean isCounted(Phase phase, List<Integer> opened, Set<Integer> excluded) {
+    return phase == Phase.CLOSED
+        && opened.stream().filter(j -> !excluded.contains(j)).count() >= definition.threshold();
+  }
+
+  private int neededToCast() {
+    return Math.max(definition.threshold(), authorities.size() - definition.threshold() + 1);
+  }
+
+  private List<Node> serving() {
+    return authorities.stream()
+        .filter(a -> seals(a) || lacksOnly(a, "server", FEW_AUTHORITIES, NO_BOARD, CATCHING_UP))
+        .toList();
+  }
+
+  private List<Node> counting(
+      List<Integer> opened, Set<Integer> excluded, boolean casting, boolean orders) {
+    return authorities.stream()
+        .filter(a -> !excluded.contains(a.number()))
+        .filter(
+            a ->
+                opened.contains(a.number())
+                    || anyUp(a, "counter")
+                    || lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP)
+                    || (!orders && lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP, NO_BOARD))
+                    || ((casting || !orders) && isCatchingUp(a, "counter")))
+        .toList();
+  }
+
+  /** The same judgement as {@link #in}, in figures. */
+  Outlook outlook(
+      Phase phase, List<Integer> opened, Set<Integer> excluded, boolean orders, LineForecast line) {
+    boolean casting = phase != Phase.CLOSED;
+    Margin count =
+        Margin.of(authorities, counting(opened, excluded, casting, orders), definition.threshold());
+    StatusLines lines = new StatusLines(authorities);
+    // One that the others do not hear gives them no mask, however well it feels.
+    List<Node> heard = serving().stream().filter(a -> !lines.isOut(a.number(), definition)).toList();
+    Margin cast = Margin.of(authorities, heard, neededToCast());
+    Margin board = Margin.of(replicas, ordering(orders), definition.quorum());
+    Service service;
+    if (!casting) {
+      service = isCounted(phase, opened, excluded) ? Service.COUNTED : Service.ENDED;
+    } else if (Stream.concat(authorities.stream(), replicas.stream())
+        .flatMap(node -> node.parts().stream())
+        .noneMatch(Part::answered)) {
+      service = Service.UNSEEN;
+    } else {
+      boolean works =
+          orders
+              && serving().size() >= neededToCast()
+              && authorities.stream().anyMatch(StatusProblems::seals);
+      service = works ? Service.VOTING : Service.STOPPED;
+    }
+    Margin least = casting && cast.spare() <= count.spare() ? cast : count;
+    return new Outlook(service, least, board, line, BrowserReach.UNTRIED);
+  }
+
+  /** A board with no quorum cuts off the replicas that are left, and they are not to blame. */
+  private List<Node> ordering(boolean orders) {
+    Predicate<Part> waits = part -> part.isUpBut(NodeFault.Kind.INCOMPLETE, NodeFault.Kind.CUT_OFF);
+    return replicas.stream()
+        .filter(one -> takesBallots(one) || (!orders && one.parts().stream().anyMatch(waits)))
+        .toList();
   }
 
   /** The replicas' own words only explain a probe that has failed. */

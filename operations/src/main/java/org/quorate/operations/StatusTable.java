@@ -1,5 +1,11 @@
 package org.quorate.operations;
 
+import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.quorate.operations.Outlook.Service;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -20,6 +26,10 @@ public final class StatusTable {
   private StatusTable() {}
 
   public static String of(Definition definition, ClusterStatus status) {
+    return of(definition, status, Instant.now());
+  }
+
+  static String of(Definition definition, ClusterStatus status, Instant now) {
     List<String> lines = new ArrayList<>();
     lines.add(definition.title());
     lines.add(phase(definition, status));
@@ -28,7 +38,8 @@ public final class StatusTable {
         status.size() == 0
             ? "Turnout unknown: no replica has answered with a log"
             : "Turnout " + DisplayText.turnout(status.ballots(), status.members()));
-    new StatusLines(status.authorities()).summary().ifPresent(lines::add);
+    StatusLines.summary(status.outlook().line()).ifPresent(lines::add);
+    lines.addAll(outlook(definition, status, now));
     lines.add("");
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("node", "name", "part", "address", "state", "behind", "note"));
@@ -45,6 +56,61 @@ public final class StatusTable {
       lines.addAll(status.problems());
     }
     return lines.stream().map(SafeText::spelled).collect(joining("\n"));
+  }
+
+  private static List<String> outlook(Definition definition, ClusterStatus status, Instant now) {
+    Outlook outlook = status.outlook();
+    List<String> lines = new ArrayList<>();
+    if (outlook.service() == Service.COUNTED || outlook.service() == Service.UNSEEN) {
+      return lines;
+    }
+    lines.add(margin("Authorities", outlook.authorities(), status.authorities()));
+    lines.add(margin("Replicas", outlook.replicas(), status.replicas()));
+    if (outlook.onLastMargin() && status.problems().isEmpty()) {
+      lines.add("No margin is left: one more failure stops the election.");
+    }
+    if (outlook.service() == Service.ENDED) {
+      return lines;
+    }
+    switch (outlook.line().ending()) {
+      case BEFORE_DEADLINE, IN_GRACE ->
+          lines.add(
+              "Those who wait now will be served before the grace period ends."
+                  + (outlook.line().wouldOutlast(now, status.deadline(), definition.grace())
+                      ? " If members keep coming this fast, the last will not be."
+                      : ""));
+      case AFTER_GRACE -> lines.add("The line will not be gone before the grace period ends.");
+      case NO_LINE, STANDS_STILL -> {}
+    }
+    if (outlook.shutsOutBrowsers()) {
+      lines.add("No member can vote in a browser, unless the page reaches the nodes by a relay.");
+    }
+    Map<String, Set<String>> refused = new TreeMap<>();
+    Stream.concat(status.authorities().stream(), status.replicas().stream())
+        .forEach(
+            node ->
+                outlook
+                    .browsers()
+                    .refusalOf(node)
+                    .ifPresent(
+                        why ->
+                            refused.computeIfAbsent(why, _ -> new LinkedHashSet<>()).add(node.name())));
+    refused.forEach(
+        (why, names) -> lines.add("Browsers refuse %s: %s.".formatted(String.join(", ", names), why)));
+    return lines;
+  }
+
+  private static String margin(String kind, Margin margin, List<Node> nodes) {
+    String names = margin.failed().stream().map(n -> nodes.get(n - 1).name()).collect(joining(", "));
+    return "%s: %d working, %d needed. %s%s"
+        .formatted(
+            kind,
+            margin.working(),
+            margin.needed(),
+            margin.spare() < 0
+                ? -margin.spare() + " must come back."
+                : margin.spare() == 0 ? "None can fail." : margin.spare() + " more can fail.",
+            names.isEmpty() ? "" : " Ring " + names + ".");
   }
 
   private static String phase(Definition d, ClusterStatus status) {

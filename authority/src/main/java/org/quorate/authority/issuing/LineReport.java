@@ -17,7 +17,8 @@ final class LineReport {
   private final AuthorityLinks peers;
   private final VotingHours hours;
   private final LongSupplier uptime;
-  private volatile LineStatus latest = new LineStatus(0, 0, 0, "", false, List.of(), List.of());
+  private volatile LineStatus latest = LineStatus.NONE;
+  private final WaitGrowth growth = new WaitGrowth();
 
   private long loggedAt = -LOG_EVERY;
   private boolean logged;
@@ -79,10 +80,13 @@ final class LineReport {
             line.shortOfSockets() ? " This server is short of sockets." : "");
   }
 
-  /** Call it from one timer. */
-  void refresh() {
+  /** Call it from one timer. {@code busy} is the share of its cores that the server uses. */
+  void refresh(double busy) {
     long now = uptime.getAsLong();
-    latest = door.status(peers.silent(), hours.hasEnded() ? List.of() : peers.unreached());
+    LineStatus line = door.status(peers.silent(), hours.hasEnded() ? List.of() : peers.unreached());
+    int percent = Math.clamp(Math.round(100 * busy), 0, 100);
+    latest =
+        line.with(new LineStatus.Load(percent, door.boardMs(), growth.with(line.quotedWaitMs(), now)));
 
     if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
       loggedAt = now;

@@ -1,5 +1,6 @@
 package org.quorate.authority.lights;
 
+import org.quorate.net.Health;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class LightSource {
   private final InstantSource clock;
   private final LongSupplier uptime;
   private final Calling calling;
+  private final OthersView others;
   private final int number;
 
   /**
@@ -81,6 +83,7 @@ public final class LightSource {
     books = Directory.books(network, self.definition());
     int authorities = self.parameters().authorities();
     calling = new Calling(self.number(), authorities, self.parameters().threshold());
+    others = new OthersView(self.number(), authorities, self.parameters().threshold());
     askAt = new long[authorities + 1];
     failures = new int[authorities + 1];
     number =
@@ -102,6 +105,11 @@ public final class LightSource {
     }
     held.add(new CompletableFuture<>());
     return held.getLast();
+  }
+
+  /** Warns while the other authorities' lights name this one silent. */
+  public synchronized Health health() {
+    return others.health(uptime.getAsLong());
   }
 
   /** Call it from one timer. */
@@ -180,7 +188,9 @@ public final class LightSource {
       if (reply != null && reply.status() == NO_LIGHT.status()) {
         calling.hearStarting(authority, now);
       } else if (reply != null && reply.status() == 200) {
-        calling.hear(authority, Light.decode(self.parameters(), reply.body()), now);
+        Light light = Light.decode(self.parameters(), reply.body());
+        calling.hear(authority, light, now);
+        others.hear(authority, light, now);
       } else {
         failures[authority]++;
       }

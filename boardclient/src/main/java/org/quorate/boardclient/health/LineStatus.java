@@ -27,11 +27,49 @@ public record LineStatus(
     String shortOf,
     boolean shortOfSockets,
     List<Integer> silent,
-    List<Integer> unreached) {
+    List<Integer> unreached,
+    Load load) {
   public static final String PATH = "/line";
+  public static final LineStatus NONE = new LineStatus(0, 0, 0, "", false, List.of(), List.of());
+
+  /** A line is taken to move at a twentieth of the crowd's speed at least. */
+  private static final int FASTEST_GROWTH = 950;
+
+  /**
+   * How hard it is working.
+   *
+   * @param busy the percentage of its cores that it uses
+   * @param receiptMs how long receipts lately took
+   * @param growth the ms by which the quoted wait has lately grown in a second. It may be negative
+   */
+  public record Load(int busy, int receiptMs, int growth) {}
+
+  public LineStatus(
+      int waiting,
+      long longestWaitMs,
+      long quotedWaitMs,
+      String shortOf,
+      boolean shortOfSockets,
+      List<Integer> silent,
+      List<Integer> unreached) {
+    this(waiting, longestWaitMs, quotedWaitMs, shortOf, shortOfSockets, silent, unreached, new Load(0, 0, 0));
+  }
+
+  public LineStatus with(Load other) {
+    return new LineStatus(waiting, longestWaitMs, quotedWaitMs, shortOf, shortOfSockets, silent, unreached, other);
+  }
+
+  /**
+   * The ms that it takes to serve the members who came in a span. The quoted wait is such a span.
+   * While it grows by 2/3 s in a second, each second serves the members of 1/3 s.
+   */
+  public static long timeToServe(long spanMs, int growth) {
+    return spanMs * 1000 / (1000 - Math.clamp(growth, 0, FASTEST_GROWTH));
+  }
 
   public LineStatus {
     Objects.requireNonNull(shortOf);
+    Objects.requireNonNull(load);
     silent = List.copyOf(silent);
     unreached = List.copyOf(unreached);
   }
