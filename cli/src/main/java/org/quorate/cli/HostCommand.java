@@ -38,7 +38,11 @@ import picocli.CommandLine.Parameters;
       HostCommand.Run.class,
       HostStatusCommand.class,
       HostCommand.Agree.class,
-      HostCommand.Decline.class
+      HostCommand.Decline.class,
+      HostVoteCommands.Extend.class,
+      HostVoteCommands.Keep.class,
+      HostVoteCommands.Erase.class,
+      HostVoteCommands.Delete.class
     })
 final class HostCommand {
   static final class Folder {
@@ -132,7 +136,7 @@ final class HostCommand {
     @Option(
         names = "--most-votes",
         paramLabel = "N",
-        description = "Of hers at once, each until its day of erasing. Default: 50.")
+        description = "Of hers at once, each until it is erased or dropped. Default: 50.")
     private int mostVotes = 50;
 
     @Option(

@@ -81,14 +81,17 @@ final class HostStatusCommand implements Callable<Integer> {
       VoteRequest request = vote.request();
       Definition sketch = request.sketch();
       System.out.printf(
-          "%s  %-10s  planned close %s  %s members  %s%n",
+          "%s  %-10s  closes %s  %s members  %s%n",
           vote.shortId(),
           vote.state().label(),
-          DisplayText.time(sketch.closes(), sketch.zone()),
+          DisplayText.time(vote.closes(), sketch.zone()),
           DisplayText.count(sketch.members()),
           SafeText.spelled(sketch.title()));
       if (vote.state() == VoteFolder.State.ASKED) {
         System.out.println("  It waits for you: quorate host agree " + vote.shortId());
+      }
+      if (vote.extension().waiting(Instant.now()).isPresent()) {
+        System.out.println("  A later close waits for you: quorate host extend " + vote.shortId());
       }
       troubles = vote.troubles();
     } catch (IOException | IllegalArgumentException e) {

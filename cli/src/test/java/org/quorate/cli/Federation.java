@@ -29,8 +29,10 @@ import org.quorate.host.StandingService;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.memberlist.MemberList;
+import org.quorate.net.Network;
 import org.quorate.net.TcpFilters;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.setup.HostCalls;
 import org.quorate.setup.HostedSetUp;
 import org.quorate.setup.Operator;
 
@@ -222,6 +224,10 @@ final class Federation {
 
     VoteRequest request() throws IOException {
       return VoteRequest.decode(Files.readAllBytes(own.resolve("election.asking/request")));
+    }
+
+    HostCalls calls(Network network) throws IOException {
+      return new HostCalls(network, OrganiserKey.read(key), request());
     }
 
     String shortId() throws IOException {

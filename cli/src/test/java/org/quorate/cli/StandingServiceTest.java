@@ -259,7 +259,7 @@ class StandingServiceTest {
       again.await("North cannot be reached");
       all.start(NAMES);
       assertHolds("It waits for you: quorate host agree " + id, all.at("South", 0, "status"));
-      assertHolds("planned close", all.at("South", 0, "status"));
+      assertHolds("  closes ", all.at("South", 0, "status"));
       String shown = all.at("South", 0, "agree", id, "--yes");
       List.of("Kestrel asks", "Agreed?", all.lines.get("East"))
           .forEach(words -> assertHolds(words, shown));

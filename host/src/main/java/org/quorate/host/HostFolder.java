@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
+import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.election.HexFields;
@@ -21,6 +24,9 @@ import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.Organiser;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
 import org.quorate.net.TlsIdentity;
 
 /**
@@ -137,6 +143,29 @@ public final class HostFolder {
       }
     }
     return all;
+  }
+
+  /** Removes what a crash left of deleted votes. */
+  void finishDeleting() throws IOException {
+    Path votes = dir.resolve("votes");
+    try (Stream<Path> all = Files.isDirectory(votes) ? Files.list(votes) : Stream.empty()) {
+      for (Path left : all.filter(one -> one.toString().endsWith(Ending.DELETED)).toList()) {
+        Ending.deleteAll(left);
+      }
+    }
+  }
+
+  /**
+   * Has the running service look at that vote's folder now. Returns false if it does not answer.
+   */
+  public boolean announceChange(VoteFolder vote) {
+    Duration patience = Duration.ofSeconds(5);
+    Request call = Request.post(HostedVote.WAKE_PATH + vote.id(), new ByteWriter().u32(0).bytes());
+    try (Network own = HttpNetwork.node(tls, 1)) {
+      return Futures.awaitIo(own.send(self.endpoint(), call, patience), patience).status() == 200;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** By the start of its id. */

@@ -18,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.base.Require;
+import org.quorate.boardclient.health.CountedDeadline;
 import org.quorate.boardclient.reading.Outcome;
+import org.quorate.election.DisplayText;
 import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
+import org.quorate.election.standing.ExtensionCall;
 import org.quorate.election.standing.HostAnswer;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.OrganiserCall;
@@ -56,6 +59,7 @@ final class HostedVote implements AutoCloseable {
   private final VoteFolder folder;
   private final VoteSetUp setUp;
   private final SleepRule sleep;
+  private final Runnable onDeleted;
   private final AtomicBoolean reviewIsDue = new AtomicBoolean();
 
   /** Held for a review, and for a step of the set-up. It guards the fields below. */
@@ -74,7 +78,8 @@ final class HostedVote implements AutoCloseable {
   /** Whether the partners were last told to stay awake, so that a request needs no review. */
   private volatile boolean isTelling;
 
-  HostedVote(Premises premises, VoteFolder folder) throws IOException {
+  HostedVote(Premises premises, VoteFolder folder, Runnable onDeleted) throws IOException {
+    this.onDeleted = onDeleted;
     this.premises = premises;
     this.folder = folder;
     request = folder.request();
@@ -102,26 +107,59 @@ final class HostedVote implements AutoCloseable {
   }
 
   /** Blocks for the step. Empty if it is busy with another. */
-  Optional<HostAnswer> answer(OrganiserCall call, Permission permission)
+  Optional<byte[]> answer(OrganiserCall call, Permission permission)
       throws IOException, InterruptedException {
     if (!lock.tryLock(1, TimeUnit.SECONDS)) {
       return Optional.empty();
     }
     try {
-      return closed ? Optional.empty() : Optional.of(takeStep(call, permission));
+      return closed
+          ? Optional.empty()
+          : Optional.of(
+              switch (call.step()) {
+                case WITHDRAW -> withdraw();
+                case EXTEND -> extend(ExtensionCall.decode(call.parts(1).getFirst()));
+                default -> takeStep(call, permission).encode();
+              });
     } finally {
       lock.unlock();
     }
   }
 
+  private byte[] withdraw() throws IOException {
+    if (folder.state() != State.WITHDRAWN) {
+      folder.noteWithdrawn();
+      LOG.info("the organiser withdraws vote {}", folder.shortId());
+    }
+    erase(false);
+    return new byte[0];
+  }
+
+  private byte[] extend(ExtensionCall call) throws IOException {
+    Instant now = premises.now();
+    Optional<ExtensionCall> before = folder.extension().waiting(now);
+    ExtensionCall.Answer answer = folder.extension().take(call, now);
+    if (answer == ExtensionCall.Answer.WAITING && !before.equals(Optional.of(call))) {
+      LOG.warn(
+          "vote {}: the organiser asks for a later close, {}", folder.shortId(), call.closes());
+      demand();
+    }
+    return answer.encode();
+  }
+
   private HostAnswer takeStep(OrganiserCall call, Permission permission) throws IOException {
     state = folder.state();
-    Require.that(
-        state != State.ABANDONED
-            && (folder.isSetUp()
-                || premises.now().isBefore(request.sketch().closes())
-                || SetUp.isDefined(folder.election)),
-        "the closing time has passed.");
+    if (state == State.WITHDRAWN) {
+      return HostAnswer.only(HostAnswer.Stage.DECLINED, HostAnswer.WITHDRAWN);
+    }
+    if (!folder.isSetUp()) {
+      Require.that(
+          premises.now().isBefore(request.sketch().closes()) || SetUp.isDefined(folder.election),
+          "the closing time has passed.");
+      if (folder.ending().hasBegun()) {
+        return HostAnswer.only(HostAnswer.Stage.DECLINED, "");
+      }
+    }
     if (state == State.ASKED) {
       Optional<String> objection = permission.objection(request, folder.self);
       if (objection.isPresent()) {
@@ -158,7 +196,8 @@ final class HostedVote implements AutoCloseable {
       return false;
     }
     sleep.partnerWants(premises.now(), time);
-    if (!awake) {
+    // The operator's commands call with the host's own key, when they have changed its folder.
+    if (!awake || folder.self.pin().equals(caller)) {
       reviewSoon();
     }
     return true;
@@ -214,7 +253,7 @@ final class HostedVote implements AutoCloseable {
     }
     List<String> lines = found.stream().map(SafeText::blanked).toList();
     // A cause that only counts the seconds is no news.
-    if (!withoutNumbers(lines).equals(withoutNumbers(troubles))) {
+    if (!closed && !withoutNumbers(lines).equals(withoutNumbers(troubles))) {
       troubles = lines;
       lines.forEach(line -> LOG.warn("vote {}: {}", folder.shortId(), line));
       try {
@@ -232,7 +271,12 @@ final class HostedVote implements AutoCloseable {
 
   private Duration mend(Instant now, List<String> found) throws IOException, InterruptedException {
     state = folder.state();
-    eraseIfDue(now, found);
+    noteLaterClose();
+    endIfDue(now, found);
+    if (closed) {
+      return LONGEST_SLEEP;
+    }
+    sleep.plan(folder.closes(), folder.ending().day());
     Duration asleep = Collections.min(List.of(sleep.untilNext(now), LONGEST_SLEEP));
     if (!folder.isSetUp()) {
       return asleep;
@@ -334,32 +378,60 @@ final class HostedVote implements AutoCloseable {
   }
 
   private boolean hasFinalResult() {
-    HostedNode authority = nodes.get("authority");
-    return authority != null
-        && authority
-            .ask("/result")
-            .filter(answer -> answer.status() == 200)
-            .map(answer -> Json.read(answer.body(), Outcome.class))
-            .filter(outcome -> outcome.state() == Outcome.State.FINAL)
-            .isPresent();
+    return askAuthority("/result", Outcome.class)
+        .filter(outcome -> outcome.state() == Outcome.State.FINAL)
+        .isPresent();
   }
 
-  private void eraseIfDue(Instant now, List<String> found) throws IOException {
-    if (now.isBefore(request.erases()) || state == State.ERASED || state == State.ABANDONED) {
-      return;
+  private <T> Optional<T> askAuthority(String path, Class<T> form) {
+    return Optional.ofNullable(nodes.get("authority"))
+        .flatMap(authority -> authority.ask(path))
+        .filter(answer -> answer.status() == 200)
+        .map(answer -> Json.read(answer.body(), form));
+  }
+
+  private void noteLaterClose() throws IOException {
+    Optional<Instant> logged =
+        askAuthority(CountedDeadline.PATH, CountedDeadline.class).map(CountedDeadline::deadline);
+    if (logged.isPresent() && logged.get().isAfter(folder.closes())) {
+      folder.noteCloses(logged.get());
+      LOG.info("vote {} now closes at {}", folder.shortId(), logged.get());
     }
-    if (awaitsCount()) {
-      found.add("erasing is overdue, since its counter has no final result");
-      return;
+  }
+
+  private void endIfDue(Instant now, List<String> found) throws IOException {
+    Ending ending = folder.ending();
+    switch (ending.due(now)) {
+      case NONE -> {}
+      case AWAIT_RESULT ->
+          found.add(
+              "erasing is overdue, since its counter has no final result. Its secrets are erased anyway on %s, unless you run `quorate host keep %s`."
+                  .formatted(
+                      DisplayText.time(ending.lastDay().orElseThrow(), request.sketch().zone()),
+                      folder.shortId()));
+      case ERASE -> erase(true);
+      case ERASE_WITHOUT_RESULT -> erase(false);
+      case DELETE -> {
+        close();
+        ending.delete();
+        onDeleted.run();
+        LOG.info("vote {} is deleted", folder.shortId());
+      }
     }
+  }
+
+  private void erase(boolean needsResult) throws IOException {
     HostedNode authority = nodes.remove("authority");
     if (authority != null) {
       authority.close();
     }
     try {
-      folder.erase();
+      folder.ending().erase(needsResult);
       LOG.info("vote {} has no secrets here any more", folder.shortId());
     } catch (IllegalStateException noResult) {
+      if (state != State.COUNTED || !needsResult) {
+        throw noResult;
+      }
       // The counter's folder has lost what it showed, so it counts again.
       folder.forgetCounted();
       demand();

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.boardclient.health.ClosingState;
 import org.quorate.election.BrowserAddress;
 import org.quorate.net.Handler;
 import org.quorate.net.ListenOptions;
@@ -81,7 +82,10 @@ final class NodePort implements AutoCloseable {
     // Machines ask for these all day.
     boolean isWatching =
         request.path().equals(Routes.HEALTH) || request.path().startsWith(Light.PATH);
-    boolean wakes = !isFromNode && !isWatching;
+    // Her commands prove her authority's key.
+    boolean isFromOperator =
+        request.path().equals(ClosingState.HOLD) || request.path().equals(ClosingState.CONFIRM);
+    boolean wakes = isFromOperator || (!isFromNode && !isWatching);
     if (wakes) {
       demand.run();
     }

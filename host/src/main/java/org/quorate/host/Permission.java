@@ -24,7 +24,7 @@ import org.quorate.tlog.Sha256;
  * within them waits for the operator, unless it fits her standing rule.
  *
  * @param mostMembers in one vote, with its spare codes
- * @param mostVotes that have not come to their day of erasing
+ * @param mostVotes that wait, are being set up, or have not been erased
  * @param mostDays from the request to its day of erasing
  * @param mostDiskMb what one vote's folder may take. Past it, that vote's nodes stop
  */

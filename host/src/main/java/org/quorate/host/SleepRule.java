@@ -16,8 +16,8 @@ final class SleepRule {
   private static final long DAY = Duration.ofDays(1).toMillis();
 
   private final long lease;
-  private final long closes;
-  private final long erases;
+  private volatile long closes;
+  private volatile long erases;
   private final long daily;
   private final AtomicLong ownUntil = new AtomicLong();
   private final AtomicLong partnersUntil = new AtomicLong();
@@ -25,9 +25,14 @@ final class SleepRule {
   /** {@code seed} picks the time of day, and is the same at each of the vote's hosts. */
   SleepRule(Duration lease, Instant closes, Instant erases, long seed) {
     this.lease = lease.toMillis();
+    daily = Math.floorMod(seed, DAY);
+    plan(closes, erases);
+  }
+
+  /** An extension moves both. */
+  void plan(Instant closes, Instant erases) {
     this.closes = closes.toEpochMilli();
     this.erases = erases.toEpochMilli();
-    daily = Math.floorMod(seed, DAY);
   }
 
   /** Someone has asked this host for something. */
@@ -49,7 +54,8 @@ final class SleepRule {
   Duration own(Instant time, boolean awaitsCount) {
     long now = time.toEpochMilli();
     long left = bounded(ownUntil, now) - now;
-    if (awaitsCount && now >= closes - lease && now < erases) {
+    // A day at most, or a vote that can never be counted would run until it is erased.
+    if (awaitsCount && now >= closes - lease && now < closes + DAY) {
       left = lease;
     } else if (awaitsCount || now < closes) {
       left = Math.max(left, lease - Math.floorMod(now - daily, DAY));

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,9 @@ public final class StandingService implements AutoCloseable {
 
   /** Organisers' calls that may be at work together. */
   private static final int MOST_CALLS = 32;
+
+  /** Requests that came to nothing take no place, but each is remembered for a while. */
+  private static final int DROPPED_PER_PLACE = 10;
 
   private static final Response BUSY = Response.busy(Duration.ofMillis(500));
 
@@ -130,6 +134,7 @@ public final class StandingService implements AutoCloseable {
   private void open() throws IOException {
     HostFolder folder = premises.folder();
     Settings settings = premises.settings();
+    folder.finishDeleting();
     folder.votes().parallelStream().forEach(this::load);
     ListenOptions options =
         new ListenOptions(
@@ -153,7 +158,7 @@ public final class StandingService implements AutoCloseable {
 
   private void load(VoteFolder folder) {
     try {
-      HostedVote vote = new HostedVote(premises, folder);
+      HostedVote vote = new HostedVote(premises, folder, () -> votes.remove(folder.id()));
       votes.put(folder.id(), vote);
       vote.open();
     } catch (IOException | RuntimeException e) {
@@ -198,14 +203,17 @@ public final class StandingService implements AutoCloseable {
       return Response.text(
           403, "its operator has not allowed this organiser to ask. Send her your line.");
     }
-    if (call.step() == OrganiserCall.Step.ASK && !votes.containsKey(call.voteHex())) {
+    // A withdrawal may overtake its request, which must then find it stored.
+    boolean hasRequest =
+        call.step() == OrganiserCall.Step.ASK || call.step() == OrganiserCall.Step.WITHDRAW;
+    if (hasRequest && !votes.containsKey(call.voteHex())) {
       admit(call, permission);
     }
     HostedVote vote = votes.get(call.voteHex());
     if (vote == null || !vote.request.organiser().key().equals(call.organiser())) {
       return Response.text(404, "it has no such vote of this organiser.");
     }
-    return vote.answer(call, permission).map(answer -> Response.ok(answer.encode())).orElse(BUSY);
+    return vote.answer(call, permission).map(Response::ok).orElse(BUSY);
   }
 
   /** One at a time, so that two requests cannot both take an organiser's last place. */
@@ -219,13 +227,17 @@ public final class StandingService implements AutoCloseable {
         request.organisations().contains(premises.folder().self()),
         "the request does not have this organisation's line.");
     Instant now = premises.now();
-    long others =
+    List<VoteFolder.State> hers =
         votes.values().stream()
-            .map(vote -> vote.request)
-            .filter(other -> other.organiser().key().equals(call.organiser()))
-            .filter(other -> now.isBefore(other.erases()))
-            .count();
-    permission.requireWithin(request, others, now);
+            .filter(other -> other.request.organiser().key().equals(call.organiser()))
+            .map(HostedVote::state)
+            .filter(state -> state != VoteFolder.State.ERASED)
+            .toList();
+    long live = hers.stream().filter(VoteFolder.State::isLive).count();
+    permission.requireWithin(request, live, now);
+    Require.that(
+        hers.size() - live < (long) DROPPED_PER_PLACE * permission.mostVotes(),
+        "it keeps too many requests of this organiser that came to nothing.");
     VoteFolder folder = premises.folder().vote(request.idHex());
     folder.store(request);
     damaged.remove(folder.id());

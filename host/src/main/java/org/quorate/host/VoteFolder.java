@@ -10,16 +10,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
-import org.quorate.authority.counting.Erasure;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.HexFields;
 import org.quorate.election.SmallFile;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.VoteRequest;
@@ -51,7 +51,14 @@ public final class VoteFolder {
     /** The day of erasing has passed, and any secrets here are gone. */
     ERASED,
     /** It was never set up here, and now cannot be. Any keys are gone. */
-    ABANDONED;
+    ABANDONED,
+    /** The organiser took it back before it was set up here. */
+    WITHDRAWN;
+
+    /** Whether it has keys here, or may yet get some. */
+    boolean isLive() {
+      return this == ASKED || this == SETTING_UP || this == RUNNING || this == COUNTED;
+    }
 
     public String label() {
       return name().toLowerCase(Locale.ROOT);
@@ -65,11 +72,15 @@ public final class VoteFolder {
   final Path replicaKeys;
   final Path authorityData;
   final Path replicaData;
+  final Path partOfRoll;
+  final Path erased;
   private final Path request;
   private final Path decision;
   private final Path counted;
-  private final Path erased;
+  private final Path withdrawn;
+  private final TimeFile deadline;
   private final Path trouble;
+  private volatile @Nullable VoteRequest known;
 
   VoteFolder(Path dir, Organisation self) {
     this.dir = dir;
@@ -83,6 +94,9 @@ public final class VoteFolder {
     decision = dir.resolve("decision");
     counted = dir.resolve("counted");
     erased = dir.resolve("erased");
+    withdrawn = dir.resolve("withdrawn");
+    deadline = new TimeFile(dir.resolve("deadline"));
+    partOfRoll = dir.resolve("roll.part");
     trouble = dir.resolve("trouble");
   }
 
@@ -104,13 +118,21 @@ public final class VoteFolder {
   }
 
   public VoteRequest request() throws IOException {
-    byte[] bytes = SmallFile.read(request, VoteRequest.MAX_BYTES);
-    Require.that(HexFormat.of().formatHex(Sha256.of(bytes)).equals(id()), request + " is damaged.");
-    return VoteRequest.decode(bytes);
+    VoteRequest read = known;
+    if (read == null) {
+      byte[] bytes = SmallFile.read(request, VoteRequest.MAX_BYTES);
+      Require.that(
+          HexFormat.of().formatHex(Sha256.of(bytes)).equals(id()), request + " is damaged.");
+      read = VoteRequest.decode(bytes);
+      known = read;
+    }
+    return read;
   }
 
   /** The first decision stands, whether it is the operator's or her rule's. */
   public void decide(boolean agrees) throws IOException {
+    Require.that(
+        !Files.exists(withdrawn) && !Files.exists(erased), "this vote is " + state().label() + ".");
     try {
       PendingFile.create(decision, agrees ? AGREED : DECLINED);
     } catch (FileAlreadyExistsException _) {
@@ -129,6 +151,9 @@ public final class VoteFolder {
   }
 
   public State state() throws IOException {
+    if (Files.exists(withdrawn)) {
+      return State.WITHDRAWN;
+    }
     if (Files.exists(erased)) {
       return isSetUp() ? State.ERASED : State.ABANDONED;
     }
@@ -149,18 +174,26 @@ public final class VoteFolder {
     PendingFile.delete(counted);
   }
 
-  /** Its authority must be stopped, and hold a final result. Safe to repeat. */
-  void erase() throws IOException {
-    if (isSetUp() && Files.exists(authorityKeys)) {
-      Erasure.erase(ElectionFolder.open(election), authorityKeys, authorityData, false, List.of());
-    } else if (!isSetUp()) {
-      for (Path keys : List.of(authorityKeys, replicaKeys)) {
-        if (Files.exists(keys)) {
-          HexFields.scrub(keys, () -> PendingFile.delete(keys));
-        }
-      }
-    }
-    PendingFile.replace(erased, new byte[0]);
+  void noteWithdrawn() throws IOException {
+    Require.that(!isSetUp(), "it has set the vote up, and members may have voted.");
+    PendingFile.replace(withdrawn, new byte[0]);
+  }
+
+  /** The deadline that its counter has seen in the log, or else the planned one. */
+  public Instant closes() throws IOException {
+    return deadline.read().orElse(request().sketch().closes());
+  }
+
+  void noteCloses(Instant closes) throws IOException {
+    deadline.write(closes);
+  }
+
+  public Ending ending() {
+    return new Ending(this);
+  }
+
+  public ExtensionFolder extension() {
+    return new ExtensionFolder(this);
   }
 
   /** The service's latest word on what is wrong, a line for each thing. */

@@ -58,7 +58,7 @@ final class VoteSetUp {
     this.request = request;
     this.signing = signing;
     roll = folder.election.resolve(ElectionFolder.columnName(0));
-    partOfRoll = folder.dir.resolve("roll.part");
+    partOfRoll = folder.partOfRoll;
     number = request.authorities().indexOf(folder.self) + 1;
   }
 
@@ -71,7 +71,7 @@ final class VoteSetUp {
     }
     if (call.step() == stage.step()) {
       switch (call.step()) {
-        case ASK -> {}
+        case ASK, WITHDRAW, EXTEND -> {}
         case DEFINE -> define(call.parts());
         case SEND_ROLL -> takeRoll(call.parts(3));
         case SIGN -> sign(call.parts(authorities()));

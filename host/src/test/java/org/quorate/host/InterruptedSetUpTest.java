@@ -202,8 +202,8 @@ class InterruptedSetUpTest {
   @Test
   void theFirstDecisionStandsAndAnAbandonedVoteLosesItsKeys() throws IOException {
     assertRefused("agreed to already", () -> folder(0).decide(false));
-    folder(0).erase();
-    folder(0).erase();
+    folder(0).ending().erase(true);
+    folder(0).ending().erase(true);
     assertEquals(VoteFolder.State.ABANDONED, folder(0).state());
     assertFalse(Files.exists(folder(0).authorityKeys) || Files.exists(folder(0).replicaKeys));
   }

@@ -59,7 +59,8 @@ class SleepRuleTest {
             NOW.plus(Duration.ofHours(53)),
             CLOSES.minus(LEASE)),
         wakings);
-    assertTrue(rule.isAwake(ERASES.minusSeconds(1), true));
+    assertTrue(rule.isAwake(CLOSES.plus(Duration.ofHours(23)), true));
+    assertFalse(rule.isAwake(CLOSES.plus(Duration.ofHours(25)), true));
     assertFalse(rule.isAwake(CLOSES.plus(Duration.ofHours(5)), false));
     assertFalse(rule.isAwake(ERASES, true));
     assertTrue(rule.isAwake(ERASES.plus(Duration.ofHours(5)), true));

@@ -63,7 +63,7 @@ class ModuleRulesTest {
           Map.entry("replica", BOARD + " consensus"),
           Map.entry("authority", BOARD),
           Map.entry("audit", BOARD),
-          Map.entry("host", BOARD + " replica authority audit"),
+          Map.entry("host", BOARD + " replica authority audit operations"),
           Map.entry("desk", OFFICE),
           Map.entry("cli", ROLES),
           Map.entry("lab", ROLES + " consensus cli"));

@@ -58,6 +58,10 @@ final class HostLink {
     return answer == null ? Stage.ASKED : answer.stage();
   }
 
+  boolean isWithdrawn() {
+    return answer != null && answer.note().equals(HostAnswer.WITHDRAWN);
+  }
+
   /** Takes the answer to its call, if that has come. Returns whether it may send another. */
   boolean isFree() {
     if (call != null && call.isDone()) {
@@ -116,7 +120,7 @@ final class HostLink {
     };
   }
 
-  private static String tamed(@Nullable String said) {
+  static String tamed(@Nullable String said) {
     String text = String.valueOf(said);
     return SafeText.spelled(text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS)).strip());
   }

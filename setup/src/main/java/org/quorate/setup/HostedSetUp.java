@@ -91,6 +91,7 @@ public final class HostedSetUp {
   private final VoteRequest request;
   private final Path work;
   private final List<HostLink> links;
+  private final HostCalls calls;
 
   /** The folder of the files so far, which is the election's once it is finished. */
   private Path dir;
@@ -107,6 +108,7 @@ public final class HostedSetUp {
     this.request = request;
     work = stateOf(papers.election).resolve(request.idHex());
     dir = work.resolve("election");
+    calls = new HostCalls(network, key, request);
     links =
         request.organisations().stream()
             .map(one -> new HostLink(network, key, request, one))
@@ -131,10 +133,51 @@ public final class HostedSetUp {
     ElectionFolder.requireOutside(papers.election, papers.officerKeys);
     try (DataFolder state = DataFolder.open(stateOf(papers.election));
         Network network = HttpNetwork.client(1)) {
+      Optional<VoteRequest> before = sentRequest(papers.election);
       VoteRequest request = requestFor(papers, key, operator, state.resolve("request"));
+      if (before.isPresent()
+          && !before.get().idHex().equals(request.idHex())
+          && !isSigned(papers.election, before.get())) {
+        var _ = new HostCalls(network, key, before.get()).withdraw();
+      }
       operator.say("Vote %.16s".formatted(request.idHex()));
       return new HostedSetUp(papers, operator, request, key, network).drive(watch, signed);
     }
+  }
+
+  /** The latest request that she has made for the election in this folder, if there is one. */
+  public static Optional<VoteRequest> sentRequest(Path election) throws IOException {
+    Path kept = stateOf(election).resolve("request");
+    return Files.exists(kept)
+        ? Optional.of(VoteRequest.decode(SmallFile.read(kept, VoteRequest.MAX_BYTES)))
+        : Optional.empty();
+  }
+
+  /**
+   * Withdraws that request, so that the same file makes a new one. No set-up may be running.
+   *
+   * @return empty if there is none
+   */
+  public static List<HostCalls.Reply> withdraw(Path election, OrganiserKey key) throws IOException {
+    try (DataFolder state = DataFolder.open(stateOf(election));
+        Network network = HttpNetwork.client(1)) {
+      VoteRequest request = sentRequest(election).orElse(null);
+      if (request == null) {
+        return List.of();
+      }
+      Require.that(!isSigned(election, request), "this vote is set up, so it cannot be withdrawn.");
+      List<HostCalls.Reply> replies = new HostCalls(network, key, request).withdraw();
+      // She keeps it for a host that has not heard, so that she can call again.
+      if (replies.stream().noneMatch(reply -> reply.state() == HostCalls.State.UNKNOWN)) {
+        PendingFile.delete(state.resolve("request"));
+      }
+      return replies;
+    }
+  }
+
+  private static boolean isSigned(Path election, VoteRequest request) throws IOException {
+    return Files.exists(election.resolve(ElectionFolder.MANIFEST))
+        && Arrays.equals(ElectionFolder.readManifest(election).definition().salt(), request.id());
   }
 
   private static Path stateOf(Path election) {
@@ -259,11 +302,14 @@ public final class HostedSetUp {
       }
       for (HostLink link : links) {
         if (link.stage() == Stage.DECLINED) {
+          var _ = calls.withdraw();
           // The same file then makes a new request.
           PendingFile.delete(stateOf(papers.election).resolve("request"));
           throw new IllegalStateException(
               link.host.name()
-                  + " has declined. Put another organisation in its place, and ask again.");
+                  + (link.isWithdrawn()
+                      ? " has dropped this request. Ask again, which makes a new one."
+                      : " has declined. Put another organisation in its place, and ask again."));
         }
       }
       if (manifest == null) {

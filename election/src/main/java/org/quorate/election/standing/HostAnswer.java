@@ -18,6 +18,9 @@ public record HostAnswer(
     byte[] acceptance,
     byte[] escrowKey,
     byte[] signature) {
+  /** The note of a vote that is declined since the organiser has taken it back. */
+  public static final String WITHDRAWN = "withdrawn";
+
   private static final int MAX_PART_BYTES = 2048;
 
   /** The order is that of their numbers on the wire. */

@@ -34,7 +34,11 @@ public record OrganiserCall(
     /** Every authority's escrow key. */
     SIGN,
     /** Those, and then every authority's signature. */
-    START
+    START,
+    /** The request, which she takes back. */
+    WITHDRAW,
+    /** An {@link ExtensionCall}, whose own answer it gets. */
+    EXTEND
   }
 
   public OrganiserCall {
