@@ -37,7 +37,7 @@ Each test name that went was compared with its successor's name. Only a sample w
 
 | test | finding |
 |---|---|
-| `OpenPostsTest.aSealerWhoseWorkersAreAllSilentFindsTheirSiblings` | Its fault was made milder. The old one is back, and **fails: [B2392](bugs/B2392.md)** |
+| `OpenPostsTest.aSealerWhoseWorkersAreAllSilentFindsTheirSiblings` | Its fault was made milder. The old one is back, and **failed: [B2392](bugs/B2392.md)** |
 | `EscrowRuleTest`: every helper fails; running out of helpers | They had no successor. Both are back in `SessionMasksTest`, and pass |
 | `SlowSealerTest.sheStaysIfMoreAreNamedThanABallotCanGoWithout` | No successor by name |
 | `LineTest`: one place for a credential; an old ticket again and again | No test now has one credential take many places in the line |

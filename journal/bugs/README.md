@@ -697,7 +697,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2381](B2381.md) | A generator with no file left is reported to use more cores than its machine has | fixed |
 | [B2390](B2390.md) | An authority that lists a multiple of another's key is told that one's hidden seed | fixed |
 | [B2391](B2391.md) | A forged stretch gets any ballot vouched for | fixed |
-| [B2392](B2392.md) | Posts stay with workers that answer pings and drop ballots | open |
+| [B2392](B2392.md) | Posts stay with workers that answer pings and drop ballots | fixed |
 | [B2402](B2402.md) | `host status` gives a close that has been moved | fixed |
 | [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |
 | [B2421](B2421.md) | A worker in a process of its own never goes on duty | fixed |

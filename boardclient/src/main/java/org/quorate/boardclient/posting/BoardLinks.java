@@ -20,7 +20,8 @@ import org.quorate.net.Endpoint;
  *
  * <p>Posts go to the nearest replica that is well and has room, and by the {@link DutyRota} among
  * those that are equally near. Each worker's {@link Pulse} shows both. A link leads to a worker
- * that its replica has put on {@link Duty}, and to a sibling only while that one fails its pulse.
+ * that its replica has put on {@link Duty}, and to a sibling only while that one fails its pulse
+ * or is passed over for {@link Deafness}.
  *
  * <p>Each link has a window of posts, which grows by one with each receipt. A refusal halves it,
  * and blames nobody. A link that holds a post back while others serve theirs is benched: it sits
@@ -97,6 +98,10 @@ final class BoardLinks {
       this.replica = replica;
       this.pulse = pulse;
       measured = pulse;
+    }
+
+    Pulse pulse() {
+      return pulse;
     }
 
     /** Whether a post on this link may well be lost. */
@@ -183,11 +188,16 @@ final class BoardLinks {
         if (pulse.takesPing(link.unanswered > 0, rank < WORKERS_TRIED, now)) {
           due.add(pulse);
         }
-        well = well < 0 && pulse.isWell(now) ? rank : well;
-        oneAnswers |= !pulse.isUnreachable();
+        boolean deaf = pulse.deafness().isPassedOver(now);
+        well = well < 0 && pulse.isWell(now) && !deaf ? rank : well;
+        oneAnswers |= !pulse.isUnreachable() && !deaf;
       }
     }
-    link.pulse = pulse(all.get((usual + Math.max(0, well)) % all.size()));
+    Pulse chosen = pulse(all.get((usual + Math.max(0, well)) % all.size()));
+    if (!chosen.equals(link.pulse) && chosen.deafness().isSuspect()) {
+      link.window = 1;
+    }
+    link.pulse = chosen;
     link.measured = link.pulse.isMeasured() ? link.pulse : link.measured;
   }
 

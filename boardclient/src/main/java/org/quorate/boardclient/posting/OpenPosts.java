@@ -301,11 +301,15 @@ final class OpenPosts {
     for (Copy copy : List.copyOf(watched)) {
       long waited = now - copy.sentAt();
       boolean overtaken = copy.sentAt() < overtakenBefore && waited > lateMs();
+      boolean failedTrial = copy.trial() && isSlow(copy, now);
+      if (waited > lateMs() || failedTrial) {
+        copy.pulse().deafness().holds(copy.sentAt(), now);
+      }
       if (overtaken || copy.sentAt() < scoutedBefore) {
         blameLate(copy, now);
       }
       // So that trying a doubtful link costs its member no more than one usual wait or two.
-      if (overtaken || (copy.trial() && isSlow(copy, now))) {
+      if (overtaken || failedTrial) {
         giveUpOn(copy);
       }
     }
@@ -316,6 +320,9 @@ final class OpenPosts {
   }
 
   private void blameLate(Copy copy, long now) {
+    if (!copy.pulse().equals(copy.link().pulse()) && copy.pulse().deafness().isSuspect()) {
+      return;
+    }
     if (copy.equals(copy.post().excused) || links.excuse(copy.link(), copy.sentAt())) {
       copy.post().excused = copy;
     } else {
@@ -354,6 +361,7 @@ final class OpenPosts {
   }
 
   private void answered(Copy copy, Response reply, BoardAnswer answer, long now) {
+    copy.pulse().deafness().answered(now);
     if (!forget(copy)) {
       return;
     }

@@ -43,6 +43,7 @@ public final class Pulse {
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Endpoint worker;
+  private final Deafness deafness = new Deafness();
   private final long[] roundTrips = new long[8];
   private long answers;
   private long least = UNKNOWN;
@@ -68,6 +69,11 @@ public final class Pulse {
 
   Endpoint worker() {
     return worker;
+  }
+
+  /** What its posts show. */
+  Deafness deafness() {
+    return deafness;
   }
 
   boolean isMeasured() {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.boardclient.posting.SimulatedBoard.Conduct;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Response;
@@ -124,10 +123,33 @@ class OpenPostsTest {
     silenceEveryWorkerInUse(true);
   }
 
+  /** B2392. */
   @Test
-  @KnownBug(id = "B2392", failsWith = "posts have no receipt")
   void itFindsThemThoughNoReplicaNotices() {
     silenceEveryWorkerInUse(false);
+  }
+
+  @Test
+  void aLoneBallotFindsTheSiblingsToo() {
+    SimulatedBoard board = new SimulatedBoard(2, 1);
+    board.conduct = (r, w) -> board.onDuty.apply(r).contains(w) ? Conduct.SILENT : Conduct.HONEST;
+    CompletableFuture<Response> post = board.post();
+    board.run(8000);
+    assertEquals(200, post.getNow(SimulatedBoard.BUSY).status());
+  }
+
+  @Test
+  void postsReturnToWorkersOnDutyThatAnswerAgain() {
+    SimulatedBoard board = new SimulatedBoard(8, 1);
+    board.play(430, 3);
+    Set<Endpoint> onDuty = Set.copyOf(board.workersUsed);
+    board.conduct = (r, w) -> board.onDuty.apply(r).contains(w) ? Conduct.SILENT : Conduct.HONEST;
+    board.play(430, 5);
+    board.conduct = (_, _) -> Conduct.HONEST;
+    board.play(430, 12);
+    board.workersUsed.clear();
+    board.play(430, 5);
+    assertEquals(onDuty, board.workersUsed);
   }
 
   private static void silenceEveryWorkerInUse(boolean replicasNotice) {
