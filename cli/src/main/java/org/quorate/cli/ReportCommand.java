@@ -1,0 +1,44 @@
+package org.quorate.cli;
+
+@Command(
+    name = "report",
+    description = "Check a scrutineer's report: its signature, and its figures against the record.",
+    footer = {
+      "%nIt audits the whole record, and prints the signed figures. It exits with 1 if the",
+      "report was changed, or the record does not bear it out.",
+      "%nExample:",
+      "  quorate report record --id ID --check report.html"
+    })
+final class ReportCommand implements Callable<Integer> {
+  @Mixin private RecordOptions source;
+
+  @Option(
+      names = "--check",
+      required = true,
+      paramLabel = "FILE",
+      description = "The report, as the desk made it.")
+  private Path file;
+
+  @Override
+  public Integer call() throws Exception {
+    byte[] bytes = SmallFile.read(file, ScrutinyFile.MAX_BYTES);
+    source.requireLog("report");
+    return source.use(
+        (record, id) -> {
+          Manifest manifest = ElectionFiles.manifest(record, id);
+          ScrutinyFile signed = ScrutinyFile.verify(manifest, bytes);
+          signed.requireFits(
+              ElectionResult.audit(record, Optional.of(manifest.idHex()), Progress.to(System.err)),
+              manifest.definition());
+          System.out.println(new ScrutinyPage(signed.report()).text());
+          System.out.printf(
+              "%nRegistrar %d of election %s signed this report. The record bears out every figure marked as proven.%n",
+              signed.registrar(), manifest.idHex());
+          if (!signed.isWordedAsHere()) {
+            System.out.println(
+                "Its page names another release, and is worded otherwise. Go by the figures above.");
+          }
+          return 0;
+        });
+  }
+}

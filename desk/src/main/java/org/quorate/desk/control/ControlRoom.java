@@ -1,0 +1,143 @@
+package org.quorate.desk.control;
+
+/** Watches one vote and keeps its history, and does what its officer asks. Thread-safe. */
+public final class ControlRoom implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlRoom.class);
+
+  /**
+   * What it works with.
+   *
+   * @param site the voting site's folder, if the desk has it
+   * @param organiser her key, if the vote may be on standing services
+   */
+  public record Settings(Path sentLog, @Nullable Path site, @Nullable OrganiserKey organiser) {}
+
+  final Manifest manifest;
+  final InstantSource clock;
+  final History history;
+  final ExtensionAsking extension;
+  private final RegisterSession desk;
+  private final Settings settings;
+  private final Path folder;
+  private final OfficeSigner office;
+  private final Network nodes;
+  private final ElectionWatch watch;
+
+  public ControlRoom(RegisterSession desk, Settings settings) throws IOException {
+    this.desk = desk;
+    this.settings = settings;
+    manifest = desk.board().manifest();
+    clock = desk.clock();
+    office = OfficeSigner.of(desk);
+    folder = PendingFile.createFolder(desk.turns().path().resolveSibling("control-" + manifest.idHex().substring(0, 8)));
+    Optional<VoteRequest> hosted = HostedSetUp.sentRequest(desk.election());
+    history = new History(new FolderDisk(folder), manifest.idHex());
+    nodes = Directory.open(manifest, desk.election());
+    watch = new ElectionWatch(manifest, nodes, clock, history::note);
+    OrganiserKey key = settings.organiser;
+    HostCalls hosts = key == null ? null : hosted.map(vote -> new HostCalls(nodes, key, vote)).orElse(null);
+    extension = new ExtensionAsking(folder.resolve("extension"), office, hosts, watch::latest, clock);
+  }
+
+  /** Empty for the first few seconds at most. */
+  public Optional<ClusterStatus> status() {
+    return watch.latest();
+  }
+
+  /** The time is in the election's zone. */
+  public void askToExtend(String closes, String reason) throws IOException {
+    extension.ask(new ExtensionCall(LocalTimes.time(closes, manifest.definition().zone()), reason));
+  }
+
+  boolean hasSite() {
+    return settings.site != null;
+  }
+
+  private Path site() {
+    if (settings.site == null) {
+      throw new IllegalStateException("start the desk with --site-folder for this.");
+    }
+    return settings.site;
+  }
+
+  Optional<Announcement> announcement() {
+    return hasSite() ? Announcement.at(site(), manifest) : Optional.empty();
+  }
+
+  /** It takes the place of any earlier notice. */
+  public void announce(String text) throws IOException {
+    byte[] signed = new Announcement(clock.instant(), text).signedBy(office);
+    PendingFile.replace(site().resolve(Announcement.FILE), signed);
+  }
+
+  public void withdrawAnnouncement() throws IOException {
+    PendingFile.delete(site().resolve(Announcement.FILE));
+  }
+
+  boolean hasResult() {
+    return hasSite() && Files.exists(resultFile());
+  }
+
+  private Path resultFile() {
+    return site().resolve("result").resolve("result.json");
+  }
+
+  /** The signed report, from the published result. It needs no node. */
+  public byte[] report() throws IOException {
+    Require.that(hasResult(), "publish the result first.");
+    ElectionResult result = Json.read(Files.readAllBytes(resultFile()), ElectionResult.class);
+    Require.that(result.election().equals(manifest.idHex()), "that result is another election's.");
+    Definition definition = manifest.definition();
+    Instant ended = Objects.requireNonNullElse(result.endedAt(), result.deadline());
+    Instant last = ended.isBefore(result.deadline()) ? ended : ended.plus(definition.grace());
+    return ScrutinyFile.sign(
+        new Scrutiny(
+            Scrutiny.VERSION,
+            Release.NUMBER,
+            clock.instant().truncatedTo(ChronoUnit.SECONDS),
+            Scrutiny.Proven.of(result, definition),
+            history.tell(codes(), definition.opens(), last)),
+        office);
+  }
+
+  private Scrutiny.Codes codes() throws IOException {
+    SentLog.Counts mails = SentLog.countsIn(settings.sentLog);
+    BitSet letters = SentCodes.in(SentCodes.lettersBeside(settings.sentLog), manifest).indexes();
+    BitSet neither = new BitSet();
+    neither.set(0, manifest.definition().members());
+    neither.andNot(letters);
+    neither.andNot(SentCodes.in(settings.sentLog, manifest).indexes());
+    return new Scrutiny.Codes(
+        mails.sent(), mails.failed(), mails.unknown(), letters.cardinality(), neither.cardinality());
+  }
+
+  /** Where a finished file goes. */
+  public interface Download {
+    OutputStream open() throws IOException;
+  }
+
+  /** Sends the list of who voted, from the site's copy of the record. It needs no node. */
+  public void sendVoters(Download to) throws IOException {
+    Require.that(hasResult(), "publish the result first.");
+    CredentialStates states = CredentialStates.inRecord(site().resolve("record").toString(), manifest);
+    Path list = folder.resolve("voters-" + UUID.randomUUID() + ".csv");
+    try {
+      VoterList.save(desk.by(states), list).requireWhole();
+      Files.copy(list, to.open());
+    } finally {
+      PendingFile.delete(list);
+    }
+  }
+
+  @Override
+  public void close() {
+    extension.close();
+    watch.close();
+    nodes.close();
+    try {
+      history.close();
+    } catch (UncheckedIOException e) {
+      LOG.warn("the last seconds of the history were not stored: {}", e.toString());
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.quorate.desk.control;
+
+import org.quorate.operations.Outlook.Service;
+
+/**
+ * A stretch that the desk watched without a break, and in which the service did not change. Times
+ * are in ms since 1970.
+ *
+ * @param ballots on the board at its end
+ * @param waitMs the most that it saw, as are the next two
+ */
+record Span(long from, long to, Service service, long ballots, long waitMs, long waiting, int busy) {
+  /** One look. It covers the time since the one before. */
+  static Span of(long from, long to, ClusterStatus status, long ballotsBefore) {
+    LineForecast line = status.outlook().line();
+    return new Span(
+        from,
+        to,
+        status.outlook().service(),
+        status.size() == 0 ? ballotsBefore : status.ballots(),
+        line.waitMs() + Math.max(0, line.receiptMs()),
+        line.waiting(),
+        Math.clamp(line.busy(), 0, 100));
+  }
+
+  Span and(Span next) {
+    return new Span(
+        from,
+        next.to,
+        service,
+        next.ballots,
+        Math.max(waitMs, next.waitMs),
+        Math.max(waiting, next.waiting),
+        Math.max(busy, next.busy));
+  }
+
+  long length() {
+    return to - from;
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .u64(from)
+        .u64(to)
+        .u8(List.of(Service.values()).indexOf(service))
+        .u64(ballots)
+        .u64(waitMs)
+        .u64(waiting)
+        .u8(busy)
+        .bytes();
+  }
+
+  static Span decode(byte[] bytes) {
+    return ByteReader.whole(
+        "span of the history",
+        bytes,
+        in ->
+            new Span(
+                in.u64(), in.u64(), in.oneOf(List.of(Service.values())), in.u64(), in.u64(), in.u64(), in.u8()));
+  }
+}
