@@ -4,10 +4,18 @@ import { test } from "node:test";
 import { MIRROR, type Network, NO_REPLY } from "../src/client/network.ts";
 import { followNotices } from "../src/client/notices.ts";
 import { at } from "../src/protocol/bytes.ts";
-import { answer, cast, launch, newDevice, PHONE } from "./support/browser.ts";
+import {
+  answer,
+  cast,
+  heading,
+  launch,
+  newDevice,
+  PHONE,
+  untilChecked,
+} from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { manifestOf } from "./support/member.ts";
-import { freeAddresses, quorate } from "./support/programs.ts";
+import { eventually, freeAddresses, quorate } from "./support/programs.ts";
 
 test("pages written before a notice use the servers that it adds or moves", async (t) => {
   const cluster = new Cluster();
@@ -34,21 +42,22 @@ test("pages written before a notice use the servers that it adds or moves", asyn
 
   const browser = await launch(cluster.certificateHash);
   t.after(() => browser.close());
-  const sealers: string[] = [];
-  const isAddedUsed = () => sealers.some((host) => free.includes(host));
-  // An odd member prefers the second of two servers. She rightly leaves it if it is cold and late,
-  // so another follows her then.
-  for (const member of [1, 3]) {
-    if (isAddedUsed()) break;
+  // Her own draw picks among an authority's servers, so every other device takes an added one.
+  await eventually("a seal at an added server", async () => {
+    for (const earlier of browser.contexts()) await earlier.close();
     const page = await newDevice(browser, PHONE);
-    page.context().on("request", (request) => {
-      if (request.url().endsWith("/respond")) sealers.push(new URL(request.url()).host);
-    });
-    await page.goto(`${cluster.site}#${cluster.codes[member]}`);
-    await answer(page, () => true);
-    await cast(page);
-  }
-  assert.ok(isAddedUsed(), `sealed at ${sealers}`);
+    await page.goto(`${cluster.site}#${cluster.codes[1]}`);
+    await heading(page, "Your ballot");
+    await untilChecked(page);
+    const [respond] = await Promise.all([
+      page.context().waitForEvent("request", (request) => request.url().endsWith("/respond")),
+      answer(page, () => true),
+    ]);
+    const sealer = new URL(respond.url()).host;
+    assert.ok(free.includes(sealer), `sealed at ${sealer}`);
+    return true;
+  });
+  await cast(at(at(browser.contexts(), 0).pages(), 0));
 
   const signed = readFileSync(`${cluster.election}/notices`);
   const reached = async (notices: Uint8Array) => {
