@@ -65,6 +65,7 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
   const log: string[] = [];
   const connections = new Map<number, string>();
+  const sealerOf = (lines: string[]) => at(at(lines, 0).split(" "), 1);
   // The browser's own log, which would show a preflight too.
   devtools.on("Network.requestWillBeSent", ({ request: { method, url, postDataEntries } }) => {
     const { protocol, host, pathname } = new URL(url);
@@ -72,7 +73,7 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
     if (protocol === "https:") log.push(`${method} ${host} ${pathname} ${size}`);
   });
   devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
-    if (url.startsWith("https:") && !url.endsWith("/checkpoint"))
+    if (url.startsWith("https:") && new URL(url).host === sealerOf(log))
       connections.set(connectionId, url);
   });
   // She acts only when the page has done all that it can, as the twin does.
@@ -87,10 +88,12 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   await cast(page);
   log.push("Receipt");
 
-  // Her sealer is random, and one member in 32 also asks a replica for its head.
+  // Her sealer is random. Once she has posted, a late receipt or her audit takes her to other nodes.
   const plain = (lines: string[]) => {
-    const sealer = at(at(lines, 0).split(" "), 1);
-    const own = lines.filter((line) => !line.includes("/checkpoint"));
+    const sealer = sealerOf(lines);
+    const last = lines.length - 1;
+    const posted = lines.findIndex((line) => line.includes("/ballots"));
+    const own = lines.filter((line, i) => i <= posted || line.includes(sealer) || i === last);
     return own.map((line) => line.replace(sealer, "sealer").replace(/hello\/\d+/, "hello/I"));
   };
   const review = ["review", ...["open", "commit", "respond"].map((s) => `POST sealer /ahead/${s}`)];
@@ -113,8 +116,11 @@ test("a member who types her code uses the connection that told her the hours", 
   await devtools.send("Network.enable");
   await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
   const connections = new Set<number>();
+  let isSealed = false;
+  // A late receipt or her audit then takes her to other nodes.
   devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
-    if (url.startsWith("https:") && !url.endsWith("/checkpoint")) connections.add(connectionId);
+    if (url.startsWith("https:") && !isSealed) connections.add(connectionId);
+    isSealed ||= url.endsWith("/respond");
   });
   await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
   await page.getByLabel("Voting code").fill(at(cluster.codes, newMember()));
