@@ -1,7 +1,7 @@
 # Bugs
 
 A page for each bug found since release 0.4.0, and for each that a fix brought in. Models found them all, and a number is only a name.
-The README's [known issues](../../README.md#known-issues) say what to do about those that are not wholly fixed. [Costs](costs.md) times 0.5.0's fixes together.
+[The known issues](../../docs/known-issues.md) say what to do about those that are not wholly fixed. [Costs](costs.md) times 0.5.0's fixes together.
 
 A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in Java or `knownBug` in the page's tests. It passes only by failing for that bug's reason.
 
