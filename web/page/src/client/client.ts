@@ -1,4 +1,5 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
+import { type Announcement, readAnnouncement } from "../protocol/announcement.ts";
 import { at, type Bytes, equal, unlessInvalid, utf8 } from "../protocol/bytes.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
@@ -301,8 +302,13 @@ export class Client {
     return fetchPaper(this.board.manifest, this.board.network, result);
   }
 
-  nodes(): Promise<Nodes> {
-    return fetchNodes(this.board.manifest, this.board.network);
+  /** Undefined unless this election's office has signed it. */
+  announcement(file: Bytes): Announcement | undefined {
+    return unlessInvalid(() => readAnnouncement(this.board.manifest, file));
+  }
+
+  nodes(early?: (nodes: Nodes) => void): Promise<Nodes> {
+    return fetchNodes(this.board.manifest, this.board.network, early);
   }
 
   /** What was asked before this became true may have gone to old addresses. */

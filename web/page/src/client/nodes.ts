@@ -1,7 +1,7 @@
 // What the nodes say of themselves, and whether that lets a member vote. None of it is signed.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Manifest } from "../protocol/manifest.ts";
-import { fetchJson, isCount, type Json, type Network, type Reply } from "./network.ts";
+import { fetchJson, isCount, type Json, type Network, NO_REPLY, type Reply } from "./network.ts";
 import { REQUEST } from "./timing.ts";
 
 /** An organisation's health. "partly" is serving, but not on all of its servers. */
@@ -76,7 +76,29 @@ async function boardOrders(manifest: Manifest, network: Network): Promise<boolea
   return replies.filter((all) => all.some(isHealthy)).length > manifest.faults;
 }
 
-export async function fetchNodes(manifest: Manifest, network: Network): Promise<Nodes> {
+/** Milliseconds after which a silent node no longer holds up word of the others. */
+const SOON = 1000;
+
+/** `early` hears that members can vote, if the nodes that answer soon are enough to show it. */
+export async function fetchNodes(
+  manifest: Manifest,
+  network: Network,
+  early: (nodes: Nodes) => void = () => {},
+): Promise<Nodes> {
+  const heard = new Map<string, Reply>();
+  const soFar: Network = async ({ address, path }) => heard.get(address + path) ?? NO_REPLY;
+  const timer = setTimeout(async () => {
+    const nodes = await askNodes(manifest, soFar);
+    if (nodes.canCast) early(nodes);
+  }, SOON);
+  return askNodes(manifest, async (call) => {
+    const reply = await network(call);
+    heard.set(call.address + call.path, reply);
+    return reply;
+  }).finally(() => clearTimeout(timer));
+}
+
+async function askNodes(manifest: Manifest, network: Network): Promise<Nodes> {
   const status = (address: string) => fetchJson(network, address, "/status");
   const server = (address: string) => network({ address, path: "/health", timeout: REQUEST });
   const authority = async ({ counter, servers }: Manifest["authorities"][number]) => {

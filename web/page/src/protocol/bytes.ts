@@ -62,6 +62,7 @@ export const Tag = {
   signedClose: 0x06,
   definition: 0x10,
   draft: 0x11,
+  rollProof: 0x12,
   paperCounts: 0x17,
   deputysPaperCounts: 0x19,
   request: 0x20,
@@ -76,6 +77,7 @@ export const Tag = {
   light: 0x2b,
   lights: 0x2c,
   testReply: 0x2f,
+  officeNote: 0x41,
 } as const;
 
 export const header = (tag: number): Bytes => Uint8Array.of(VERSION, tag);

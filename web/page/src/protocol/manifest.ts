@@ -38,7 +38,7 @@ export function readManifest(entry: Bytes, idHex: string) {
     const definitionBytes = input.raw(input.u32());
     const definition = Reader.whole(Tag.definition, definitionBytes, readDefinition);
     const { authorities, replicas, threshold, format } = definition;
-    input.bytes32(); // The roll's root.
+    const rollRoot = input.bytes32();
     const contributions = authorities.map(() => input.raw(format.contributionBytes));
     const draft = concat(header(Tag.draft), entry.slice(2, -SIGNATURE_BYTES * authorities.length));
     const signatures = authorities.map(() => input.raw(SIGNATURE_BYTES));
@@ -48,6 +48,7 @@ export function readManifest(entry: Bytes, idHex: string) {
       id,
       idHex,
       definitionHash: sha256(definitionBytes) as Bytes,
+      rollRoot,
       contributions,
       signed: { draft, signatures },
       /** How many slots may be other than fresh. */

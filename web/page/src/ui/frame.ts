@@ -1,6 +1,7 @@
 // The header and footer, and the way between the three pages. They share one document, so that a
 // look at another page costs her no answers.
 import { entry, pushEntry, renewAddress, replaceEntry, watchAddress } from "../device/address.ts";
+import { AnnouncementLine } from "./announcement-line.ts";
 import { signedText } from "./ballot-views.ts";
 import { h, setText } from "./dom.ts";
 import { CHANGES_LANGUAGE, keepLanguage, languageLinks } from "./language.ts";
@@ -46,6 +47,7 @@ export class Frame {
   /** The language that she last pressed, and the one that she has changed to. */
   private wanted = "";
   private language = "";
+  private readonly announcement: AnnouncementLine;
 
   /**
    * `starters` fill each page's screen, when she first goes there. `translate` fetches a language's
@@ -56,7 +58,9 @@ export class Frame {
     private readonly site: Site,
     private readonly starters: Starters,
     private readonly translate?: (tag: string) => Promise<() => void>,
-  ) {}
+  ) {
+    this.announcement = new AnnouncementLine(site);
+  }
 
   mount(first: PageName): void {
     this.draw();
@@ -66,6 +70,8 @@ export class Frame {
     window.addEventListener("popstate", () => this.arrive(entry()));
     watchAddress();
     this.open(first, false);
+    // The checker's page is on another's site.
+    if (first !== "checker") void this.announcement.watch();
   }
 
   private async changeLanguage(tag: string): Promise<void> {
@@ -94,6 +100,7 @@ export class Frame {
     Object.assign(document.documentElement, { lang: t("lang"), dir: t("dir") });
     const { explanations } = this.site;
     useColour(explanations);
+    this.announcement.draw();
     const logo = picture(explanations?.election, "logo");
     const pages = Object.keys(this.starters) as PageName[];
     const { title, idHex } = this.site.manifest;
@@ -112,6 +119,7 @@ export class Frame {
           name,
           this.site.closeLine,
           this.site.outboxLine,
+          this.announcement.element,
           nav,
         ),
       ),

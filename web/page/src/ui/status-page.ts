@@ -1,3 +1,4 @@
+import { proxy } from "comlink";
 import { added, hasOpenedSums } from "../client/figures.ts";
 import type { Health, Nodes, Turnout } from "../client/nodes.ts";
 import type { Paper, PaperNews } from "../client/paper.ts";
@@ -138,6 +139,7 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   const papers = new KnownPaper(site.manifest.idHex);
   let heard: PaperNews | undefined;
   let drawn = "";
+  let knowsDeadline = false;
   const isCounted = () => Boolean(ending?.count.result);
   const draw = () => {
     const result = ending?.count.result;
@@ -146,7 +148,7 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
     const [tone, key] = headline(site, ending, nodes, paper ?? heard);
     setText(state, key === "status.unknown" ? withConnection(t(key)) : t(key));
     state.className = `notice ${tone}`;
-    hours.textContent = site.hours();
+    hours.textContent = knowsDeadline || site.ended ? site.hours() : "";
     // Drawing the same again would shut the sections that she has opened.
     const figures = JSON.stringify([ending?.count, result ? paper : turnout]);
     if (figures !== drawn) {
@@ -168,9 +170,20 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
     const ended = site.refreshEnding().then(async (news) => {
       ending = news;
       await askForPaper();
-      if (hasEnded(news)) draw();
+      draw();
     });
-    const [all] = await Promise.all([(await site.client).nodes(), site.refreshDeadline(), ended]);
+    const dated = site.refreshDeadline().then(() => {
+      knowsDeadline = true;
+      draw();
+    });
+    // Later rounds leave the last whole answer up, so that a slow node does not flicker.
+    const early = proxy(async (soFar: Nodes) => {
+      await dated;
+      nodes ??= soFar;
+      turnout ??= soFar.turnout;
+      draw();
+    });
+    const [all] = await Promise.all([(await site.client).nodes(early), dated, ended]);
     return all;
   };
   draw();

@@ -1,5 +1,10 @@
 package org.quorate.cli;
 
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.standing.ExtensionCall;
+import org.quorate.operations.closing.ExtensionRequest;
+import java.util.Objects;
+import org.quorate.election.SafeText;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -39,6 +44,12 @@ final class ExtendCommand implements Callable<Integer> {
     @Nullable String closes;
 
     @Option(
+        names = "--request",
+        paramLabel = "WORD",
+        description = "A signed request from the election's desk, which has the time in it.")
+    @Nullable String request;
+
+    @Option(
         names = "--withdraw",
         description = "Stop holding the close back for a time that you signed.")
     boolean withdraw;
@@ -62,12 +73,12 @@ final class ExtendCommand implements Callable<Integer> {
               network,
               InstantSource.system(),
               LaterClose.PATIENCE);
-      if (step.closes == null) {
+      if (step.closes == null && step.request == null) {
         sending.accept(NEW_HOLD);
         later.withdraw().forEach(System.out::println);
         return 0;
       }
-      Instant deadline = later.parse(step.closes);
+      Instant deadline = step.closes == null ? requested(later) : later.parse(step.closes);
       if (!later.check(deadline)) {
         System.out.println("The deadline is " + later.text(deadline) + " already.");
         sending.accept(NEW_HOLD);
@@ -78,5 +89,16 @@ final class ExtendCommand implements Callable<Integer> {
       later.sign(deadline, sending).forEach(System.out::println);
     }
     return 0;
+  }
+
+  private Instant requested(LaterClose later) throws IOException {
+    ExtensionCall call =
+        ExtensionRequest.verify(
+            ElectionFolder.open(operator.folder.dir), Objects.requireNonNull(step.request));
+    System.out.printf(
+        "This election's office has signed a request for the deadline %s.%s%n",
+        later.text(call.closes()),
+        call.reason().isEmpty() ? "" : " Its reason: " + SafeText.spelled(call.reason()));
+    return call.closes();
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import org.quorate.boardclient.reading.CredentialStates;
+import org.quorate.registrar.VoterList;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -64,6 +66,23 @@ final class HelpDeskCommands {
           return run(desk);
         }
       }
+    }
+  }
+
+  /** One that only reads, and so can go by a copy of the record. */
+  abstract static class Reads extends Desk {
+    @Option(
+        names = "--record",
+        paramLabel = "DIR_OR_URL",
+        description = "A copy of the finished record, to go by in place of the board.")
+    private @Nullable String record;
+
+    abstract int read(RegisterSession desk) throws IOException;
+
+    @Override
+    int run(RegisterSession desk) throws IOException {
+      return read(
+          record == null ? desk : desk.by(CredentialStates.inRecord(record, desk.board().manifest())));
     }
   }
 
@@ -322,7 +341,7 @@ final class HelpDeskCommands {
         "%nExample:",
         "  quorate roll waiting --election election --secret roll.secret > remind.csv"
       })
-  static final class Waiting extends Desk {
+  static final class Waiting extends Reads {
     @Option(
         names = "--out",
         paramLabel = "FILE",
@@ -330,12 +349,34 @@ final class HelpDeskCommands {
     private @Nullable Path out;
 
     @Override
-    int run(RegisterSession desk) throws IOException {
+    int read(RegisterSession desk) throws IOException {
       int count = out == null ? desk.printWaiting(System.out) : desk.saveWaiting(out);
       if (System.out.checkError()) {
         throw new IOException("the list could not be written whole.");
       }
       System.err.println("Members who have not voted: " + count + ".");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "voted",
+      description = "Registrar: make the private list of who has voted online, as CSV.",
+      footer = {
+        "%nWith --record it needs no node. It exits with 1 if it cannot name every voter.",
+        "%nExample:",
+        "  quorate roll voted --election election --secret roll.secret --record record \\",
+        "    --out voted.csv"
+      })
+  static final class Voted extends Reads {
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "The list to make.")
+    private Path out;
+
+    @Override
+    int read(RegisterSession desk) throws IOException {
+      VoterList.Count count = VoterList.save(desk, out);
+      System.out.println("Members who have voted: " + count.listed() + ".");
+      count.requireWhole();
       return 0;
     }
   }
@@ -349,7 +390,7 @@ final class HelpDeskCommands {
         "  quorate roll lookup 0042 --election election --secret roll.secret",
         "  quorate roll lookup smith pear lane --election election --secret roll.secret"
       })
-  static final class LookUp extends Desk {
+  static final class LookUp extends Reads {
     @Parameters(
         arity = "1..*",
         paramLabel = "WORDS",
@@ -357,7 +398,7 @@ final class HelpDeskCommands {
     private List<String> words;
 
     @Override
-    int run(RegisterSession desk) throws IOException {
+    int read(RegisterSession desk) throws IOException {
       desk.lookUp(String.join(" ", words)).forEach(System.out::println);
       return 0;
     }

@@ -41,6 +41,7 @@ public final class Main {
           CloseCommand.class,
           PaperCommand.class,
           ResultCommand.class,
+          ReportCommand.class,
           AuditCommand.class,
           MirrorCommand.class,
           MonitorCommand.class,

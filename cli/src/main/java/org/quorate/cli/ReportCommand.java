@@ -1,5 +1,18 @@
 package org.quorate.cli;
 
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import org.quorate.audit.ElectionFiles;
+import org.quorate.results.ElectionResult;
+import org.quorate.protocol.definition.Manifest;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import java.util.Optional;
+import java.nio.file.Path;
+import org.quorate.election.Progress;
+import org.quorate.results.scrutiny.ScrutinyFile;
+import org.quorate.results.scrutiny.ScrutinyPage;
+import org.quorate.election.SmallFile;
 @Command(
     name = "report",
     description = "Check a scrutineer's report: its signature, and its figures against the record.",
@@ -28,8 +41,7 @@ final class ReportCommand implements Callable<Integer> {
           Manifest manifest = ElectionFiles.manifest(record, id);
           ScrutinyFile signed = ScrutinyFile.verify(manifest, bytes);
           signed.requireFits(
-              ElectionResult.audit(record, Optional.of(manifest.idHex()), Progress.to(System.err)),
-              manifest.definition());
+              ElectionResult.audit(record, Optional.of(manifest.idHex()), Progress.to(System.err)));
           System.out.println(new ScrutinyPage(signed.report()).text());
           System.out.printf(
               "%nRegistrar %d of election %s signed this report. The record bears out every figure marked as proven.%n",

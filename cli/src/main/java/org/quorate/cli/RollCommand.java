@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
       RegisterCommands.Convert.class,
       RegisterCommands.BackUp.class,
       HelpDeskCommands.Waiting.class,
+      HelpDeskCommands.Voted.class,
       HelpDeskCommands.LookUp.class,
       PaperCommand.Cancelled.class,
       RepostCommand.class

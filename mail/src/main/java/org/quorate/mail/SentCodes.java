@@ -95,7 +95,7 @@ public final class SentCodes {
   }
 
   /** The roll indexes of the codes that went to any address. */
-  BitSet indexes() {
+  public BitSet indexes() {
     return (BitSet) sent.clone();
   }
 

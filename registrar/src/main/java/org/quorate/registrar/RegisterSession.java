@@ -48,6 +48,7 @@ import org.quorate.registrar.store.RegisterTurns;
  * What a registrar can find out while voting is open, from her {@link Register} and the board.
  *
  * @param patience how long to wait for the board at each step
+ * @param recorded what a finished record shows, if that stands in for the board
  */
 public record RegisterSession(
     BoardQuery board,
@@ -55,7 +56,8 @@ public record RegisterSession(
     RegisterTurns turns,
     Duration patience,
     Consumer<String> warn,
-    InstantSource clock) {
+    InstantSource clock,
+    @Nullable CredentialStates recorded) {
   /** How many matches a search shows: one screen. */
   public static final int SHOWN = 20;
 
@@ -87,11 +89,17 @@ public record RegisterSession(
         turns,
         patience,
         turns.tell,
-        InstantSource.system());
+        InstantSource.system(),
+        null);
   }
 
   public RegisterSession withClock(InstantSource other) {
-    return new RegisterSession(board, election, turns, patience, warn, other);
+    return new RegisterSession(board, election, turns, patience, warn, other, recorded);
+  }
+
+  /** For reading only, when the nodes may be off. */
+  public RegisterSession by(CredentialStates finished) {
+    return new RegisterSession(board, election, turns, patience, warn, clock, finished);
   }
 
   /** Prints the current members who have not voted as CSV, and returns how many they are. */
@@ -335,7 +343,9 @@ public record RegisterSession(
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   public View catchUp(Register register) throws IOException {
-    return catchUp(register, askForHead());
+    return recorded == null
+        ? catchUp(register, askForHead())
+        : view(register, recorded, new TimeToVote(this));
   }
 
   /**
@@ -373,6 +383,11 @@ public record RegisterSession(
       new UnansweredChanges(this, register, states).settle();
     }
     markNewer(register, seen, states);
+    return view(register, states, time);
+  }
+
+  private View view(Register register, CredentialStates states, TimeToVote time)
+      throws IOException {
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);
     SecondCodes.twinsIn(register).forEach(warn);

@@ -102,7 +102,7 @@ public record QuestionResult(
   }
 
   /** The same figures, in one form for every kind of question. */
-  QuestionCount count() {
+  public QuestionCount count() {
     if (options == null || choose == null) {
       return new QuestionCount(
           unopposed == null

@@ -1,5 +1,10 @@
 package org.quorate.boardclient.reading;
 
+import org.quorate.protocol.entries.Amendment;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.quorate.protocol.entries.LogEvent;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.base.Require;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -52,6 +57,49 @@ public record CredentialStates(
             .sorted()
             .toList()
             .get(answers.size() - needed));
+  }
+
+  /**
+   * What a copy of the record shows, by its certified log. It needs no node.
+   *
+   * @param place a folder or an address
+   * @throws IllegalArgumentException if that log ends before the close
+   */
+  public static CredentialStates inRecord(String place, Manifest manifest) throws IOException {
+    CredentialStates states = new CredentialStates(true, new BitSet(), new BitSet(), new BitSet());
+    AtomicBoolean closed = new AtomicBoolean();
+    try (PublicRecord record = PublicRecord.at(place)) {
+      CertifiedLog log = new HeadTracker(record, manifest, _ -> {}).refresh();
+      log.read(
+          1,
+          log.size(),
+          Runtime.getRuntime().availableProcessors(),
+          bundle -> bundle.entries().stream().map(LogEvent::of).toList(),
+          events -> events.forEach(event -> closed.compareAndSet(false, states.mark(event))));
+    }
+    Require.that(
+        closed.get(), "this copy of the record ends before the close. Run `quorate mirror` again.");
+    return states;
+  }
+
+  /** Returns whether it is the close. */
+  private boolean mark(LogEvent event) {
+    switch (event) {
+      case LogEvent.Cast cast -> voted.set(cast.member());
+      case LogEvent.Amended(int revoke, int activate) -> {
+        if (revoke != Amendment.NONE) {
+          revoked.set(revoke);
+        }
+        if (activate != Amendment.NONE) {
+          activated.set(activate);
+        }
+      }
+      case LogEvent.Closed _, LogEvent.ClosedAtDeadline _, LogEvent.ClosedByOrder _ -> {
+        return true;
+      }
+      case LogEvent.Extended _, LogEvent.Opened _ -> {}
+    }
+    return false;
   }
 
   public CredentialStates restoredTo(long round) {

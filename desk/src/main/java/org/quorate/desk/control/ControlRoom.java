@@ -1,5 +1,47 @@
 package org.quorate.desk.control;
 
+import java.util.BitSet;
+import java.time.temporal.ChronoUnit;
+import java.io.Closeable;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.boardclient.reading.CredentialStates;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.results.ElectionResult;
+import org.quorate.operations.ElectionWatch;
+import org.quorate.election.standing.ExtensionCall;
+import java.nio.file.Files;
+import org.quorate.base.FolderDisk;
+import org.quorate.setup.HostCalls;
+import org.quorate.setup.HostedSetUp;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import org.quorate.base.Json;
+import org.quorate.election.LocalTimes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.net.Network;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.quorate.registrar.OfficeSigner;
+import java.util.Optional;
+import org.quorate.election.standing.OrganiserKey;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import org.quorate.base.PendingFile;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.net.Release;
+import org.quorate.base.Require;
+import org.quorate.results.scrutiny.Scrutiny;
+import org.quorate.results.scrutiny.ScrutinyFile;
+import org.quorate.mail.SentCodes;
+import org.quorate.mail.SentLog;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+import org.quorate.election.standing.VoteRequest;
+import org.quorate.registrar.VoterList;
 /** Watches one vote and keeps its history, and does what its officer asks. Thread-safe. */
 public final class ControlRoom implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlRoom.class);
@@ -95,20 +137,21 @@ public final class ControlRoom implements Closeable {
             Scrutiny.VERSION,
             Release.NUMBER,
             clock.instant().truncatedTo(ChronoUnit.SECONDS),
-            Scrutiny.Proven.of(result, definition),
+            Scrutiny.Proven.of(result),
             history.tell(codes(), definition.opens(), last)),
         office);
   }
 
   private Scrutiny.Codes codes() throws IOException {
     SentLog.Counts mails = SentLog.countsIn(settings.sentLog);
+    BitSet mailed = SentCodes.in(settings.sentLog, manifest).indexes();
     BitSet letters = SentCodes.in(SentCodes.lettersBeside(settings.sentLog), manifest).indexes();
     BitSet neither = new BitSet();
     neither.set(0, manifest.definition().members());
     neither.andNot(letters);
-    neither.andNot(SentCodes.in(settings.sentLog, manifest).indexes());
+    neither.andNot(mailed);
     return new Scrutiny.Codes(
-        mails.sent(), mails.failed(), mails.unknown(), letters.cardinality(), neither.cardinality());
+        mailed.cardinality(), mails.failed(), mails.unknown(), letters.cardinality(), neither.cardinality());
   }
 
   /** Where a finished file goes. */

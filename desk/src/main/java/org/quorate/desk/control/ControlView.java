@@ -1,5 +1,27 @@
 package org.quorate.desk.control;
 
+import java.util.ArrayList;
+import org.quorate.operations.ClusterStatus;
+import java.time.format.DateTimeFormatter;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.election.DisplayText;
+import java.time.Duration;
+import java.util.HashMap;
+import org.quorate.setup.HostCalls;
+import java.time.Instant;
+import org.quorate.operations.LineForecast;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.quorate.operations.Margin;
+import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.Optional;
+import org.quorate.operations.Outlook;
+import java.util.regex.Pattern;
+import java.util.function.UnaryOperator;
+import org.quorate.election.Zones;
+import static java.util.stream.Collectors.joining;
 import org.quorate.operations.ClusterStatus.Node;
 import org.quorate.operations.Outlook.Service;
 
@@ -134,7 +156,8 @@ public final class ControlView {
     Span last = spans.getLast();
     long to = last.to();
     long from = Math.min(to - 6 * LATELY, Math.max(earliest, spans.getFirst().from()));
-    int quorum = definition.ballotsForQuorum();
+    // The board's running figures have no weights, so they cannot show such a quorum met.
+    int quorum = definition.sections().quorumByWeight() > 0 ? 0 : definition.ballotsForQuorum();
     Optional<LineForecast> line = room.status().map(status -> status.outlook().line());
     Chart turnout = Chart.of(spans, from, to, (_, span) -> (double) span.ballots(), Math.max(10, quorum));
     List<Map<String, Object>> charts =

@@ -1,5 +1,6 @@
 package org.quorate.operations.closing;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,21 +103,27 @@ public final class LaterClose {
       return false;
     }
     current = logged.orElse(definition.closes());
+    requireLater(definition, current, deadline, clock.instant());
+    return true;
+  }
+
+  /** Refuses a time that cannot follow the {@code current} deadline. */
+  public static void requireLater(
+      Definition definition, Instant current, Instant deadline, Instant now) {
+    Function<Instant, String> text = time -> Zones.text(time, definition.zone());
     if (!deadline.isAfter(current)) {
       throw new IllegalArgumentException(
-          "the deadline is %s, and can only be moved later.".formatted(text(current)));
+          "the deadline is %s, and can only be moved later.".formatted(text.apply(current)));
     }
-    Instant now = clock.instant();
     if (!deadline.isAfter(now)) {
-      throw new IllegalArgumentException(text(deadline) + " has passed. Choose a later time.");
+      throw new IllegalArgumentException(text.apply(deadline) + " has passed. Choose a later time.");
     }
     Instant furthest = (current.isAfter(now) ? current : now).plus(LONGEST_STEP);
     if (deadline.isAfter(furthest)) {
       throw new IllegalArgumentException(
           "%s is too far off: one extension adds at most %d days, here up to %s. Check the date."
-              .formatted(text(deadline), LONGEST_STEP.toDays(), text(furthest)));
+              .formatted(text.apply(deadline), LONGEST_STEP.toDays(), text.apply(furthest)));
     }
-    return true;
   }
 
   /** That of the log's latest extension. Throws if the log is closed. */

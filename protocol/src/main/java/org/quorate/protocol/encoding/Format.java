@@ -46,6 +46,7 @@ public enum Format {
   ESCROW_PUBLIC_SUMS(0x33, "public sums", 8192),
   ESCROW_PRIVATE_SUMS(0x34, "private sums", 512),
   NOTICE(0x40, "notice", 256),
+  OFFICE_NOTE(0x41, "office's note", 1024),
   JOURNAL_TERM(0x50, "claim to a term", 80),
   JOURNAL_TRANSACTION(0x51, "journal transaction", 1280),
   JOURNAL_REQUEST(0x52, "journal request", 1536),

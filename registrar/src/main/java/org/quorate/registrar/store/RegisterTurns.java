@@ -1,5 +1,6 @@
 package org.quorate.registrar.store;
 
+import org.quorate.protocol.roll.MemberKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -270,6 +271,16 @@ public final class RegisterTurns implements AutoCloseable {
     }
     key = tables.key;
     return tables;
+  }
+
+  /** It takes no turn, so it waits for no authority. */
+  public MemberKey registrarsKey() throws IOException {
+    handles.readLock().lock();
+    try (RegisterTables tables = connect()) {
+      return MemberKey.derive(manifest, List.of(RegisterFormat.key(tables.head, manifest))).getFirst();
+    } finally {
+      handles.readLock().unlock();
+    }
   }
 
   public int generation() {

@@ -1,5 +1,14 @@
 package org.quorate.results.scrutiny;
 
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.audit.Breakdown;
+import java.time.Duration;
+import org.quorate.results.ElectionResult;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.results.QuestionResult;
 /**
  * All the figures of a scrutineer's report.
  *
@@ -12,6 +21,7 @@ public record Scrutiny(int version, String release, Instant made, Proven proven,
    * What follows from the public record alone.
    *
    * @param isWeighted whether votes and margins are weights, and not numbers of members
+   * @param weight that of all ballots
    */
   public record Proven(
       String election,
@@ -26,9 +36,12 @@ public record Scrutiny(int version, String release, Instant made, Proven proven,
       long ballots,
       int quorum,
       boolean isWeighted,
+      long weight,
+      long quorumWeight,
       Amendment.Counts amendments,
       List<Question> questions) {
-    public static Proven of(ElectionResult result, Definition definition) {
+    public static Proven of(ElectionResult result) {
+      Breakdown parts = result.breakdown();
       return new Proven(
           result.election(),
           result.title(),
@@ -41,7 +54,9 @@ public record Scrutiny(int version, String release, Instant made, Proven proven,
           result.members(),
           result.ballots(),
           result.quorum(),
-          definition.sections().bands().stream().anyMatch(band -> band.weight() != 1),
+          parts != null && parts.weighted(),
+          parts == null ? result.ballots() : parts.weight(),
+          parts == null ? 0 : parts.quorumWeight(),
           result.amendments(),
           result.questions().stream().map(Question::of).toList());
     }
@@ -89,6 +104,8 @@ public record Scrutiny(int version, String release, Instant made, Proven proven,
   /**
    * From the logs of mails and letters.
    *
+   * @param mailed the codes that the mail server took
+   * @param failed the mails that it refused, reminders included. So are the unknown
    * @param neither the first codes that are in neither log
    */
   public record Codes(long mailed, long failed, long unknown, long letters, long neither) {}

@@ -1,5 +1,17 @@
 package org.quorate.results.scrutiny;
 
+import java.util.Arrays;
+import java.util.Base64;
+import org.quorate.results.ElectionResult;
+import org.quorate.base.Json;
+import tools.jackson.databind.JsonNode;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.OfficeNote;
+import org.quorate.registrar.OfficeSigner;
+import org.quorate.net.Release;
+import org.quorate.base.Require;
+import org.quorate.tlog.Sha256;
+import static java.nio.charset.StandardCharsets.UTF_8;
 /**
  * A signed report: its page, a comment with its figures, and a comment with the office's signature
  * on the SHA-256 of all before it.
@@ -60,9 +72,9 @@ public record ScrutinyFile(Scrutiny report, int registrar, boolean isWordedAsHer
   }
 
   /** Throws unless the figures that it calls proven are those of this audited result. */
-  public void requireFits(ElectionResult audited, Definition definition) {
+  public void requireFits(ElectionResult audited) {
     Require.that(
-        Scrutiny.Proven.of(audited, definition).equals(report.proven()),
+        Scrutiny.Proven.of(audited).equals(report.proven()),
         "the office signed this report, but the record does not bear out the figures that it calls proven.");
   }
 }

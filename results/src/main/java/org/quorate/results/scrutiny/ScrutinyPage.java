@@ -1,5 +1,17 @@
 package org.quorate.results.scrutiny;
 
+import java.util.ArrayList;
+import java.time.format.DateTimeFormatter;
+import org.quorate.election.DisplayText;
+import java.time.Duration;
+import org.quorate.voter.site.HtmlFile;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.quorate.election.SafeText;
+import java.time.ZoneId;
+import org.quorate.election.Zones;
+import static java.util.stream.Collectors.joining;
 import org.quorate.results.scrutiny.Scrutiny.Spell;
 
 /** A {@link Scrutiny} in English, as a page to print and as text. Both are functions of it alone. */
@@ -68,9 +80,9 @@ public final class ScrutinyPage {
             "Codes",
             "A mail that the server took may still not have arrived. A letter was made, and may not have been posted.",
             List.of(
-                count("Mails that the server took", desk.codes().mailed()),
-                count("Mails that failed", desk.codes().failed()),
-                count("Mails with no answer", desk.codes().unknown()),
+                count("Codes mailed", desk.codes().mailed()),
+                count("Mails that failed, reminders included", desk.codes().failed()),
+                count("Mails whose fate is not known", desk.codes().unknown()),
                 count("Letters made", desk.codes().letters()),
                 count("First codes with neither a mail nor a letter", desk.codes().neither()))));
     parts.add(
@@ -112,6 +124,12 @@ public final class ScrutinyPage {
     rows.add(count("Ballots", proven.ballots()));
     if (proven.quorum() > 0) {
       rows.add(count("Ballots needed for the quorum", proven.quorum()));
+    }
+    if (proven.isWeighted()) {
+      rows.add(count("Their weight", proven.weight()));
+    }
+    if (proven.quorumWeight() > 0) {
+      rows.add(count("Weight needed for the quorum", proven.quorumWeight()));
     }
     rows.add(new Row("The log's root at the close", proven.closeRoot()));
     return proven("The vote", "", rows);
