@@ -41,9 +41,10 @@ export class AnnouncementLine {
 
   draw(): void {
     const { shown } = this;
-    if (shown === undefined) return this.element.replaceChildren();
+    this.element.replaceChildren();
+    if (shown === undefined) return;
     const heading = h("strong", {}, t("announcement.from", { time: this.site.moment(shown.time) }));
     const text = h("span", { dir: "auto" }, shown.text);
-    this.element.replaceChildren(h("p", { class: "notice warn" }, heading, text));
+    this.element.append(h("p", { class: "notice warn" }, heading, text));
   }
 }
