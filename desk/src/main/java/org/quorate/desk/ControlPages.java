@@ -1,5 +1,10 @@
 package org.quorate.desk;
 
+import org.quorate.desk.control.ControlRoom;
+import org.quorate.desk.control.ControlView;
+import org.quorate.registrar.store.Database;
+import java.io.IOException;
+import java.util.List;
 import org.quorate.desk.StaffStore.Act;
 import org.quorate.desk.StaffStore.Ending;
 
@@ -55,6 +60,14 @@ record ControlPages(ControlRoom room, StaffStore book) {
         logged(staff, Act.WITHDRAW_NOTICE, room::withdrawAnnouncement);
         call.redirect(PATH + "#notice");
       }
+      case "rehearse" -> {
+        logged(staff, Act.REHEARSE, () -> room.rehearse(number(call, "rate"), number(call, "seconds")));
+        call.redirect(PATH + "#rehearsal");
+      }
+      case "stop" -> {
+        room.stopRehearsal();
+        call.redirect(PATH + "#rehearsal");
+      }
       case "report" ->
           logged(
               staff,
@@ -70,6 +83,11 @@ record ControlPages(ControlRoom room, StaffStore book) {
       }
     }
     return true;
+  }
+
+  /** 0 if it is none. */
+  private static int number(PageCall call, String field) {
+    return call.field(field).matches("\\d{1,9}") ? Integer.parseInt(call.field(field)) : 0;
   }
 
   private void logged(Staff staff, Act act, Database.Work work) throws IOException {

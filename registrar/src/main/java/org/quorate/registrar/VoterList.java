@@ -1,5 +1,16 @@
 package org.quorate.registrar;
 
+import java.util.BitSet;
+import org.quorate.boardclient.reading.CredentialStates;
+import org.quorate.memberlist.Csv;
+import org.quorate.election.ElectionFolder;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import org.quorate.registrar.store.Register;
+import org.quorate.base.SecretDraft;
 /**
  * The private list of who has voted. It is in the register's order, and gives no place in the roll
  * or the log, so it ties no name to a ballot.

@@ -1,5 +1,19 @@
 package org.quorate.desk.control;
 
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import java.time.temporal.ChronoUnit;
+import java.io.IOException;
+import java.time.Instant;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.OfficeNote;
+import org.quorate.registrar.OfficeSigner;
+import java.util.Optional;
+import java.nio.file.Path;
+import org.quorate.base.Require;
+import org.quorate.election.SafeText;
+import org.quorate.election.SmallFile;
+import static java.util.stream.Collectors.joining;
 /** The office's notice to members. It is a signed file of the voting site, which pages show. */
 record Announcement(Instant time, String text) {
   static final String FILE = "announcement";

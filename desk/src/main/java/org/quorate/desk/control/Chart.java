@@ -1,5 +1,10 @@
 package org.quorate.desk.control;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.joining;
 import org.quorate.operations.Outlook.Service;
 
 /**

@@ -64,6 +64,7 @@ public final class ControlRoom implements Closeable {
   private final OfficeSigner office;
   private final Network nodes;
   private final ElectionWatch watch;
+  private volatile @Nullable Rehearsal rehearsal;
 
   public ControlRoom(RegisterSession desk, Settings settings) throws IOException {
     this.desk = desk;
@@ -75,7 +76,7 @@ public final class ControlRoom implements Closeable {
     Optional<VoteRequest> hosted = HostedSetUp.sentRequest(desk.election());
     history = new History(new FolderDisk(folder), manifest.idHex());
     nodes = Directory.open(manifest, desk.election());
-    watch = new ElectionWatch(manifest, nodes, clock, history::note);
+    watch = new ElectionWatch(manifest, nodes, clock, this::saw);
     OrganiserKey key = settings.organiser;
     HostCalls hosts = key == null ? null : hosted.map(vote -> new HostCalls(nodes, key, vote)).orElse(null);
     extension = new ExtensionAsking(folder.resolve("extension"), office, hosts, watch::latest, clock);
@@ -89,6 +90,45 @@ public final class ControlRoom implements Closeable {
   /** The time is in the election's zone. */
   public void askToExtend(String closes, String reason) throws IOException {
     extension.ask(new ExtensionCall(LocalTimes.time(closes, manifest.definition().zone()), reason));
+  }
+
+  /** Its load would compete with members, so it must be over before voting opens. */
+  boolean mayRehearse() {
+    return extension.hosts != null && clock.instant().isBefore(manifest.definition().opens());
+  }
+
+  /** How the running rehearsal stands, or else how the last one ended. */
+  Optional<Rehearsal.State> rehearsed() {
+    return rehearsal().map(Rehearsal::state).or(() -> Rehearsal.lastIn(folder));
+  }
+
+  private Optional<Rehearsal> rehearsal() {
+    return Optional.ofNullable(rehearsal);
+  }
+
+  /** Whether closing it would cut a rehearsal short. */
+  public boolean isRehearsing() {
+    return rehearsal().filter(Rehearsal::isRunning).isPresent();
+  }
+
+  public synchronized void rehearse(int perSecond, int seconds) {
+    Require.that(mayRehearse(), "only a vote on standing services can be rehearsed, before it opens.");
+    Require.that(!isRehearsing(), "a rehearsal is running already.");
+    HostCalls hosts = Objects.requireNonNull(extension.hosts);
+    rehearsal =
+        new Rehearsal(
+            hosts.request(), hosts.key(), folder, perSecond, seconds, clock.instant());
+  }
+
+  public void stopRehearsal() {
+    rehearsal().ifPresent(Rehearsal::stop);
+  }
+
+  private void saw(ClusterStatus status, Instant now) {
+    if (status.phase() != ClusterStatus.Phase.NOT_OPEN) {
+      stopRehearsal();
+    }
+    history.note(status, now);
   }
 
   boolean hasSite() {
@@ -174,6 +214,7 @@ public final class ControlRoom implements Closeable {
 
   @Override
   public void close() {
+    rehearsal().ifPresent(Rehearsal::close);
     extension.close();
     watch.close();
     nodes.close();

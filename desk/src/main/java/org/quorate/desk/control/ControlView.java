@@ -128,6 +128,8 @@ public final class ControlView {
     model.put("mostChars", Announcement.MAX_CHARS);
     room.announcement()
         .ifPresent(one -> model.put("announced", Map.of("text", one.text(), "time", time(one.time()))));
+    model.put("mayRehearse", room.mayRehearse());
+    room.rehearsed().ifPresent(state -> model.put("rehearsed", rehearsed(state)));
     Optional<ClusterStatus> known = room.status();
     boolean isOver =
         room.hasResult() || known.filter(one -> one.phase() == ClusterStatus.Phase.CLOSED).isPresent();
@@ -275,6 +277,34 @@ public final class ControlView {
         "command",
             isHosted ? "" : "quorate election extend --election election --keys my.key --request " + open.word(),
         "signers", rows);
+  }
+
+  private Map<String, Object> rehearsed(Rehearsal.State state) {
+    RehearsalCrowd.Figures met = state.figures();
+    String text = say("rehearsal_" + state.stage().name().toLowerCase(Locale.ROOT));
+    if (met != null) {
+      text +=
+          " "
+              + say(
+                  "rehearsal_figures",
+                  count(Math.round(met.offered())),
+                  count(met.receipts()),
+                  count(met.came()),
+                  length(met.medianMs()),
+                  length(met.p99Ms()));
+    }
+    if (met != null && met.receipts() > 0 && state.stage() != Rehearsal.Stage.DESK_TOO_SLOW) {
+      double rate = state.stage() == Rehearsal.Stage.SUFFICES ? met.offered() : met.perSecond();
+      text +=
+          " "
+              + say(
+                  "rehearsal_roll",
+                  count(Math.round(rate)),
+                  count(definition.members()),
+                  length(Math.round(1000.0 * definition.members() / rate)));
+    }
+    String tone = state.stage() == Rehearsal.Stage.SUFFICES ? "news" : state.isRunning() ? "warning" : "problem";
+    return Map.of("tone", tone, "text", text, "detail", state.detail(), "isRunning", state.isRunning());
   }
 
   /** Values are put in together, so none is taken for a later one's place. */

@@ -1,5 +1,16 @@
 package org.quorate.desk.control;
 
+import java.util.ArrayList;
+import org.quorate.operations.ClusterStatus;
+import java.util.Comparator;
+import org.quorate.base.Disk;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.quorate.base.RecordLog;
+import org.quorate.results.scrutiny.Scrutiny;
 import org.quorate.operations.Outlook.Service;
 import org.quorate.results.scrutiny.Scrutiny.Spell;
 

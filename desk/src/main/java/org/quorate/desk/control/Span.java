@@ -1,5 +1,10 @@
 package org.quorate.desk.control;
 
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.operations.LineForecast;
+import java.util.List;
 import org.quorate.operations.Outlook.Service;
 
 /**

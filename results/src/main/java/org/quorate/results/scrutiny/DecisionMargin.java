@@ -1,5 +1,12 @@
 package org.quorate.results.scrutiny;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import org.quorate.protocol.definition.QuestionCount.Decision;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.protocol.definition.QuestionCount;
 /**
  * The fewest further ballots that could change a question's decisions, if all went one way. A court
  * sets it against the members who were shut out. With weights, it is their weight.
