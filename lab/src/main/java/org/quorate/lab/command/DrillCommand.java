@@ -175,12 +175,20 @@ final class DrillCommand implements Callable<Integer> {
       @Option(
               names = "--warm-up",
               description = "First play a throwaway election on the same JVMs.")
-          boolean warmUp)
+          boolean warmUp,
+      @Option(
+              names = "--board-only",
+              description = "Post ready-made ballots to the board, and leave the servers idle.")
+          boolean boardOnly)
       throws IOException {
     Workload workload = read(workloadFile, own);
     Plan plan =
         PlanFolder.write(
-            folder, workload, HostList.parse(Files.readString(hosts), workload.replicas()), warmUp);
+            folder,
+            workload,
+            HostList.parse(Files.readString(hosts), workload.replicas()),
+            warmUp,
+            boardOnly);
     System.out.printf(
         "%d processes on %d hosts, and %d load generators. Copy %s to each, and run there:%n"
             + "  sh %s PATH_TO_QUORATE DATA_FOLDER%n",

@@ -20,8 +20,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.boardclient.reading.RecordSource;
+import org.quorate.election.ElectionFolder;
 import org.quorate.lab.drill.time.MachineTrace;
 import org.quorate.lab.drill.time.Tracer;
+import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -30,6 +32,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /**
@@ -131,6 +134,12 @@ final class FileSharing implements AutoCloseable {
   /** Where the election's files are, relative to any host's data folder. */
   LocalElection election() {
     return LocalElection.open(Path.of(folder.plan().election()));
+  }
+
+  List<Path> publicFiles() {
+    return ElectionFolder.fileNames(Definition.VERSION, Workload.AUTHORITIES).stream()
+        .map(election().electionDir()::resolve)
+        .toList();
   }
 
   Manifest fetchManifest(Host source, Path data) throws IOException, InterruptedException {

@@ -25,12 +25,16 @@ import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.cluster.UsageMeter;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.lights.LightSite;
+import org.quorate.lab.drill.load.Load;
 import org.quorate.lab.drill.load.LoadGenerator;
 import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.load.Posters;
 import org.quorate.lab.drill.time.Milestones;
 import org.quorate.lab.drill.time.Milestones.Phase;
 import org.quorate.lab.drill.time.Pauses;
 import org.quorate.lab.drill.time.Tracer;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.lights.LightParts;
 
@@ -54,7 +58,7 @@ public final class LoadHost {
   private volatile boolean warm;
   private volatile boolean finished;
   private volatile @Nullable Long startMs;
-  private volatile @Nullable LoadGenerator playing;
+  private volatile @Nullable Load playing;
 
   private LoadHost(
       Plan plan,
@@ -171,14 +175,16 @@ public final class LoadHost {
             ? RecordSource.folder(data.resolve(lightsFolder()))
             : exchange.folderAt(source, lightsFolder());
     try (LightSite site = source.equals(host) ? startSite() : null;
-        LoadGenerator generator =
-            new LoadGenerator(
-                plan.workload(),
-                manifest,
-                credentials::credential,
-                host.loadShare(),
-                plan.loadHosts().size(),
-                new LightReader(manifest, lights, System::nanoTime))) {
+        Load generator =
+            plan.boardOnly()
+                ? posters()
+                : new LoadGenerator(
+                    plan.workload(),
+                    manifest,
+                    credentials::credential,
+                    host.loadShare(),
+                    plan.loadHosts().size(),
+                    new LightReader(manifest, lights, System::nanoTime))) {
       if (site != null) {
         site.serve(manifest, plan.workload(), data.resolve(lightsFolder()));
       }
@@ -203,6 +209,17 @@ public final class LoadHost {
         return generator.run(clock, new Narrator(clock, out::println));
       }
     }
+  }
+
+  private Posters posters() throws IOException, InterruptedException {
+    for (Path file : exchange.publicFiles()) {
+      exchange.fetch(plan.manifestSourceFor(host).nodesAddress(), data, file);
+    }
+    for (int j = 1; j <= Workload.AUTHORITIES; j++) {
+      exchange.fetchFromSetUp(data, exchange.election().authorityKeyFile(j));
+    }
+    LocalElection election = LocalElection.open(data.resolve(plan.election()));
+    return new Posters(plan.workload(), election, host.loadShare(), plan.loadHosts().size());
   }
 
   /** For a host that plays no voter. It runs until it is interrupted. */
@@ -280,7 +297,7 @@ public final class LoadHost {
   }
 
   private HostStatus notice() {
-    LoadGenerator generator = playing;
+    Load generator = playing;
     return new HostStatus.Load(
         plan.run(),
         warm,

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.quorate.election.ElectionFolder;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
@@ -27,7 +26,6 @@ import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Target;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /** Runs one machine's nodes, and plays on them the faults that the plan gives them. */
@@ -104,7 +102,7 @@ public final class NodeHost {
   }
 
   private void run(NodeJvms jvms, double untilS) throws IOException, InterruptedException {
-    List<Path> shown = new ArrayList<>(publicFiles());
+    List<Path> shown = new ArrayList<>(exchange.publicFiles());
     plan.layout().nodes().stream().map(this::keyFile).distinct().forEach(shown::add);
     shown.add(exchange.election().credentialSeedFile());
     shown.add(exchange.election().officerKeyFile());
@@ -174,7 +172,7 @@ public final class NodeHost {
       String parent = plan.nodeHosts().get((index - 1) / 2).nodesAddress();
       out.println("Fetching the election from " + parent);
       try (Background<Boolean> _ = setUp.help(host, out)) {
-        for (Path file : publicFiles()) {
+        for (Path file : exchange.publicFiles()) {
           exchange.fetch(parent, data, file);
         }
       }
@@ -184,12 +182,6 @@ public final class NodeHost {
     } else if (!Files.exists(election)) {
       setUp.lead(election, out);
     }
-  }
-
-  private List<Path> publicFiles() {
-    return ElectionFolder.fileNames(Definition.VERSION, Workload.AUTHORITIES).stream()
-        .map(exchange.election().electionDir()::resolve)
-        .toList();
   }
 
   private Path keyFile(NodeSpec node) {

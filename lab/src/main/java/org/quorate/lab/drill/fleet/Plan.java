@@ -12,11 +12,18 @@ import org.quorate.lab.drill.workload.Workload;
  * @param election names the set-up's files, which a later plan for the same hosts, members and
  *     questions uses again
  * @param warmUp whether the same JVMs first play a throwaway election
+ * @param boardOnly whether the load is of ready-made ballots, which leave the servers idle
  */
 public record Plan(
-    int version, String run, String election, Workload workload, List<Host> hosts, boolean warmUp) {
+    int version,
+    String run,
+    String election,
+    Workload workload,
+    List<Host> hosts,
+    boolean warmUp,
+    boolean boardOnly) {
 
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** A throwaway election's voters have this long to finish. */
   private static final double DRAIN_S = 4;
@@ -38,7 +45,8 @@ public record Plan(
         run + "-throwaway",
         DressRehearsal.onSeparateMachines(workload),
         hosts,
-        false);
+        false,
+        boardOnly);
   }
 
   boolean isRehearsal() {

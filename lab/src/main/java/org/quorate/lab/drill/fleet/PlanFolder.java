@@ -33,7 +33,8 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
   }
 
   /** Writes a plan for a new run. It keeps the folder's key, if there is one. */
-  public static Plan write(Path folder, Workload workload, List<Host> hosts, boolean warmUp)
+  public static Plan write(
+      Path folder, Workload workload, List<Host> hosts, boolean warmUp, boolean boardOnly)
       throws IOException {
     if (workload.deadline() != null) {
       throw new IllegalArgumentException("a workload with a deadline runs on one machine only");
@@ -66,7 +67,8 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             "election-" + Merkle.leaf(setUp).hex().substring(0, NAME_DIGITS),
             withNamedLeaders(workload),
             hosts,
-            warmUp);
+            warmUp,
+            boardOnly);
     Files.writeString(folder.resolve(PLAN), DrillJson.pretty(plan));
     for (var machine : hosts.stream().collect(Collectors.groupingBy(Host::machine)).entrySet()) {
       Files.writeString(

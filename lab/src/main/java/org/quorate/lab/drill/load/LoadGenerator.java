@@ -41,7 +41,7 @@ import org.quorate.voter.casting.StandIn;
 import org.quorate.voter.casting.VotingClient;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
-public final class LoadGenerator implements AutoCloseable {
+public final class LoadGenerator implements Load {
   private static final int PROGRESS_EVERY_MS = 5000;
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
@@ -111,6 +111,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** Gets the code compiled. Nothing that it computes is of use to any voter. */
+  @Override
   public void warmUp() {
     Group.warmUp();
     WarmUp.run(manifest.parameters());
@@ -119,6 +120,7 @@ public final class LoadGenerator implements AutoCloseable {
   /**
    * Opens the booths' connections, as booths would have before the voters come, or times the link.
    */
+  @Override
   public void connect() {
     if (atHome()) {
       roundTrip = measureRoundTrip();
@@ -142,6 +144,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** Plays the share and returns when every voter has finished, or has been given up as lost. */
+  @Override
   public LoadSummary.WithHistory run(LoadClock clock, Consumer<String> say)
       throws InterruptedException {
     clock.sleepUntil(-1);
@@ -268,12 +271,14 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** How many receipts its voters hold so far. */
+  @Override
   public long receipts() {
     HistoryRecorder recorder = recording;
     return recorder == null ? 0 : recorder.receiptCount();
   }
 
   /** How many of its voters have arrived and have no answer yet. */
+  @Override
   public long waiting() {
     HistoryRecorder recorder = recording;
     return recorder == null ? 0 : recorder.waiting();

@@ -56,6 +56,7 @@ class FleetTest {
           folder.resolve("plan"),
           workload.with("voters", "home"),
           HostList.parse(hosts.toString(), 4),
+          false,
           false);
       PlanFolder plan = PlanFolder.read(folder.resolve("plan"));
       for (Host host : plan.plan().nodeHosts()) {

@@ -40,6 +40,6 @@ class PlanTest {
     Workload workload = WorkloadFile.read(Path.of("../workloads/thousand-machines.json"));
     String list = Files.readString(Path.of("../workloads/thousand-machines.hosts"));
     List<Host> hosts = HostList.parse(list, workload.replicas());
-    return new Plan(Plan.VERSION, "run", "election", workload, hosts, false);
+    return new Plan(Plan.VERSION, "run", "election", workload, hosts, false, false);
   }
 }
