@@ -40,7 +40,10 @@ public final class DressRehearsal {
   private static final double CONFINED_SECONDS = 45;
 
   /** The part of their peak that cold servers carry. */
-  private static final double COLD_PART = 0.25;
+  private static final double COLD_PART = 0.4;
+
+  /** Each of many small servers sees few ballots, and the real set-up runs meanwhile anyway. */
+  private static final double FLEET_SECONDS = 40;
 
   /** The part of the time that passes before any node is cut off. */
   private static final double FIRST_CUT = 0.4;
@@ -81,12 +84,12 @@ public final class DressRehearsal {
 
   /** The throwaway election's workload on separate machines, which are sized for the real one. */
   public static Workload onSeparateMachines(Workload real) {
-    return shapedLike(real, Math.max(1, real.peakPerS() * COLD_PART), SECONDS);
+    return shapedLike(real, Math.max(1, real.peakPerS() * COLD_PART), FLEET_SECONDS);
   }
 
   private static Workload shapedLike(Workload real, double rate, double seconds) {
     Map<String, Object> fields = new HashMap<>(SHARES);
-    fields.put("members", (int) (rate * seconds));
+    fields.put("members", (int) Math.ceil(rate * seconds * 0.6));
     fields.put("phases", List.of(new Phase(seconds, rate / 10, rate)));
     fields.put("replicas", real.replicas());
     fields.put("workers", real.workers());

@@ -21,8 +21,9 @@ class DressRehearsalTest {
     for (Workload rehearsal :
         List.of(
             DressRehearsal.before(real).orElseThrow(), DressRehearsal.onSeparateMachines(real))) {
+      double fromS = 0.4 * rehearsal.seconds() + 3;
       assertEquals(
-          List.of(new Timeline.Span(11, 12)),
+          List.of(new Timeline.Span(fromS, fromS + 1)),
           new Timeline(rehearsal.faults(), rehearsal.tolerated()).outages());
       assertTrue(rehearsal.faults().stream().allMatch(f -> f.endS() < rehearsal.seconds()));
     }

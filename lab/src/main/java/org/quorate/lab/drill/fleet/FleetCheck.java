@@ -2,15 +2,20 @@ package org.quorate.lab.drill.fleet;
 
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,6 +29,7 @@ import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.cluster.NodeProcess.Crash;
+import org.quorate.lab.drill.cluster.NodeSpec;
 import org.quorate.lab.drill.judge.Judge;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.judge.Stage;
@@ -40,7 +46,8 @@ public final class FleetCheck implements Stage {
   /** A load generator that is silent for this long has taken its history with it. */
   private static final int SILENCE_LIMIT_MS = 120_000;
 
-  private static final int HISTORIES_AT_ONCE = 8;
+  private static final int HISTORIES_AT_ONCE = 16;
+  private static final Duration HISTORY_PATIENCE = Duration.ofMinutes(1);
   private static final int PROGRESS_EVERY_MS = 10_000;
   private static final Duration HOST_POLL = Duration.ofSeconds(3);
 
@@ -54,7 +61,12 @@ public final class FleetCheck implements Stage {
   private final Map<String, HostStatus.Nodes> hosts = new ConcurrentSkipListMap<>();
 
   private volatile List<Fault> outsideFaults = List.of();
-  private boolean votersFinished;
+
+  /** The generators that are still at work, and when each was last heard. */
+  private final Map<Host, Integer> playing = new LinkedHashMap<>();
+
+  /** Those that fell silent, and took their histories with them. */
+  private final Set<Host> lost = ConcurrentHashMap.newKeySet();
 
   private FleetCheck(
       Plan plan,
@@ -67,6 +79,7 @@ public final class FleetCheck implements Stage {
     this.scratch = scratch;
     this.outsideFaultsFile = outsideFaultsFile;
     this.say = say;
+    plan.loadHosts().forEach(host -> playing.put(host, Math.max(0, say.clock().millis())));
   }
 
   /**
@@ -82,12 +95,12 @@ public final class FleetCheck implements Stage {
     try (OutputFolder _ = OutputFolder.claim(out);
         FileSharing exchange = new FileSharing(folder)) {
       progress.println("Waiting for the election from " + plan.nodeHosts().getFirst().name());
-      Manifest manifest = exchange.fetchManifest(plan.nodeHosts().getFirst(), scratch);
+      Manifest manifest = exchange.fetchManifest(plan.nodeHosts().subList(0, 1), scratch);
       var officer =
           OfficerKeyring.read(
               exchange.fetchFromSetUp(scratch, exchange.election().officerKeyFile()));
       progress.println("Waiting for " + plan.loadHosts().getFirst().name() + " to start the load");
-      Instant start = exchange.awaitStart(plan.loadHosts().getFirst());
+      Instant start = exchange.awaitStart(plan.loadHosts().subList(0, 1));
       progress.println("Voting starts at " + start);
       LoadClock clock = new LoadClock(start);
       Narrator say = new Narrator(clock, progress::println);
@@ -137,29 +150,46 @@ public final class FleetCheck implements Stage {
 
   @Override
   public synchronized void awaitVoters() throws IOException, InterruptedException {
-    int allHeardMs = say.clock().millis();
+    Map<Host, HostStatus.Load> latest = new HashMap<>();
     int tellAtMs = PROGRESS_EVERY_MS;
-    while (!votersFinished) {
-      List<Optional<HostStatus.Load>> notices = exchange.loadNotices(plan.loadHosts());
+    while (!playing.isEmpty()) {
+      List<Host> asked = List.copyOf(playing.keySet());
+      List<Optional<HostStatus.Load>> notices = exchange.loadNotices(asked);
       int now = say.clock().millis();
-      int silent = notices.indexOf(Optional.<HostStatus.Load>empty());
-      if (silent < 0) {
-        allHeardMs = now;
-        votersFinished = notices.stream().allMatch(n -> n.orElseThrow().finished());
-      } else if (now > allHeardMs + SILENCE_LIMIT_MS) {
-        throw new IOException(
-            "the load generator on %s does not answer; see its output"
-                .formatted(plan.loadHosts().get(silent).name()));
+      for (int i = 0; i < asked.size(); i++) {
+        Host host = asked.get(i);
+        notices.get(i).ifPresent(notice -> latest.put(host, notice));
+        follow(host, notices.get(i), now);
       }
       if (now >= tellAtMs) {
         tellAtMs = now + PROGRESS_EVERY_MS;
-        long receipts =
-            notices.stream().flatMap(Optional::stream).mapToLong(n -> n.receipts()).sum();
-        long waiting = notices.stream().flatMap(Optional::stream).mapToLong(n -> n.waiting()).sum();
+        long receipts = latest.values().stream().mapToLong(n -> n.receipts()).sum();
+        long waiting = latest.values().stream().mapToLong(n -> n.waiting()).sum();
         say.accept(receipts + " receipts, " + waiting + " waiting");
       }
       Thread.sleep(FileSharing.POLL);
     }
+  }
+
+  private void follow(Host generator, Optional<HostStatus.Load> notice, int nowMs) {
+    if (notice.filter(HostStatus.Load::finished).isPresent()) {
+      playing.remove(generator);
+    } else if (notice.isPresent()) {
+      playing.put(generator, nowMs);
+    } else if (nowMs > playing.getOrDefault(generator, nowMs) + SILENCE_LIMIT_MS) {
+      playing.remove(generator);
+      lose(generator);
+    }
+  }
+
+  private void lose(Host generator) {
+    lost.add(generator);
+    say.accept(silence(generator));
+  }
+
+  private static String silence(Host generator) {
+    return "the load generator on %s does not answer, so its history is missing"
+        .formatted(generator.name());
   }
 
   @Override
@@ -167,17 +197,30 @@ public final class FleetCheck implements Stage {
     try (ExecutorService pool = Executors.newFixedThreadPool(HISTORIES_AT_ONCE)) {
       List<LoadSummary.WithHistory> histories = new ArrayList<>();
       for (var fetched :
-          plan.loadHosts().stream().map(host -> pool.submit(() -> history(host))).toList()) {
-        histories.add(Futures.await(fetched));
+          plan.loadHosts().stream()
+              .filter(host -> !lost.contains(host))
+              .map(host -> pool.submit(() -> history(host)))
+              .toList()) {
+        Futures.await(fetched).ifPresent(histories::add);
       }
       return histories;
     }
   }
 
-  private LoadSummary.WithHistory history(Host host) throws IOException, InterruptedException {
-    return LoadSummary.WithHistory.read(
-        exchange.fetch(host.loadAddress(), scratch, LoadHost.summaryFile(plan, host)),
-        exchange.fetch(host.loadAddress(), scratch, LoadHost.historyFile(plan, host)));
+  private Optional<LoadSummary.WithHistory> history(Host host)
+      throws IOException, InterruptedException {
+    List<String> from = List.of(host.loadAddress());
+    Instant limit = Instant.now().plus(HISTORY_PATIENCE);
+    Path summary;
+    Path history;
+    try {
+      summary = exchange.fetch(from, scratch, LoadHost.summaryFile(plan, host), limit);
+      history = exchange.fetch(from, scratch, LoadHost.historyFile(plan, host), limit);
+    } catch (IOException silent) {
+      lose(host);
+      return Optional.empty();
+    }
+    return Optional.of(LoadSummary.WithHistory.read(summary, history));
   }
 
   @Override
@@ -217,12 +260,29 @@ public final class FleetCheck implements Stage {
 
   @Override
   public List<String> crashes() {
-    return hosts.values().stream()
-        .flatMap(notice -> notice.crashes().stream())
-        .filter(
-            crash -> outsideFaults.stream().noneMatch(f -> f.target().equals(crash.node().owner())))
-        .map(Crash::description)
-        .toList();
+    Stream<String> nodes =
+        hosts.values().stream()
+            .flatMap(notice -> notice.crashes().stream())
+            .filter(
+                crash ->
+                    outsideFaults.stream().noneMatch(f -> f.target().equals(crash.node().owner())))
+            .map(Crash::description);
+    return Stream.concat(nodes, lost.stream().map(FleetCheck::silence)).toList();
+  }
+
+  @Override
+  public void keepLogs(Path folder) throws IOException {
+    Map<NodeSpec, CompletableFuture<Optional<byte[]>>> asked = new HashMap<>();
+    for (Host host : plan.nodeHosts()) {
+      host.nodes().forEach(node -> asked.put(node, exchange.logAt(host.nodesAddress(), node)));
+    }
+    Files.createDirectories(folder);
+    for (var each : asked.entrySet()) {
+      Optional<byte[]> log = each.getValue().join();
+      if (log.isPresent()) {
+        Files.write(folder.resolve(each.getKey().name() + ".log"), log.get());
+      }
+    }
   }
 
   @Override

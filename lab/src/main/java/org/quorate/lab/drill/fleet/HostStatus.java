@@ -7,16 +7,11 @@ import org.quorate.lab.drill.report.Usage;
 
 /** What a drill's processes on separate machines show each other. */
 sealed interface HostStatus {
-  /** The plan's run, so that a process left over from an earlier one is not mistaken. */
-  String run();
-
   /** From {@code drill host}. Its process id tells a restart, after which usage starts again. */
-  record Nodes(String run, long pid, List<Usage> usage, List<Crash> crashes)
-      implements HostStatus {}
+  record Nodes(long pid, List<Usage> usage, List<Crash> crashes) implements HostStatus {}
 
   /** From {@code drill load}. The start is in milliseconds since 1970, once it is known. */
   record Load(
-      String run,
       boolean warm,
       @Nullable Long startMs,
       long receipts,

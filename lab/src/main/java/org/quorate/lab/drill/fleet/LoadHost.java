@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.lights.LightReader;
@@ -33,7 +34,6 @@ import org.quorate.lab.drill.time.Milestones;
 import org.quorate.lab.drill.time.Milestones.Phase;
 import org.quorate.lab.drill.time.Pauses;
 import org.quorate.lab.drill.time.Tracer;
-import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.lights.LightParts;
@@ -52,6 +52,7 @@ public final class LoadHost {
   private final Host host;
   private final Path data;
   private final FileSharing exchange;
+  private final @Nullable LightSite site;
   private final Milestones milestones;
   private final PrintStream out;
   private final UsageMeter lightsMeter = new UsageMeter();
@@ -61,17 +62,18 @@ public final class LoadHost {
   private volatile @Nullable Load playing;
 
   private LoadHost(
-      Plan plan,
       Host host,
       Path data,
       FileSharing exchange,
+      @Nullable LightSite site,
       Milestones milestones,
       PrintStream out) {
     this.milestones = milestones;
-    this.plan = plan;
+    this.plan = exchange.plan();
     this.host = host;
     this.data = data;
     this.exchange = exchange;
+    this.site = site;
     this.out = out;
   }
 
@@ -94,15 +96,23 @@ public final class LoadHost {
     }
     Milestones milestones = new Milestones();
     Pauses.note(own, LoadGenerator.name(host.loadShare()));
-    if (folder.plan().warmUp()) {
-      PlanFolder rehearsal = folder.rehearsal();
-      try (FileSharing exchange = new FileSharing(rehearsal)) {
-        new LoadHost(rehearsal.plan(), host, own, exchange, milestones, out).rehearse();
-        milestones.reach(Phase.WARM_UP);
+    int siteNumber = folder.plan().lightSites().indexOf(host) + 1;
+    try (FileSharing exchange = new FileSharing(folder);
+        LightSite site =
+            siteNumber == 0 ? null : new LightSite("lights-" + siteNumber, Cores.ANY, own)) {
+      exchange.listen(host.loadAddress());
+      LoadHost real = new LoadHost(host, own, exchange, site, milestones, out);
+      if (folder.plan().warmUp()) {
+        LoadHost throwaway = new LoadHost(host, own, exchange.rehearsal(), site, milestones, out);
+        Manifest manifest = throwaway.setUp();
+        try (Background<Manifest> setUp = new Background<>("set-up", real::setUp)) {
+          throwaway.rehearse(manifest);
+          milestones.reach(Phase.WARM_UP);
+          real.run(setUp.join(), startAt);
+        }
+      } else {
+        real.run(real.setUp(), startAt);
       }
-    }
-    try (FileSharing exchange = new FileSharing(folder)) {
-      new LoadHost(folder.plan(), host, own, exchange, milestones, out).run(startAt);
     }
   }
 
@@ -115,8 +125,7 @@ public final class LoadHost {
   }
 
   /** Plays a throwaway election until its time is up, whoever still waits. */
-  private void rehearse() throws IOException, InterruptedException {
-    Manifest manifest = joinSetUp();
+  private void rehearse(Manifest manifest) throws IOException, InterruptedException {
     try (Background<Object> voters =
         new Background<>(
             "rehearsal",
@@ -132,9 +141,9 @@ public final class LoadHost {
     }
   }
 
-  private void run(@Nullable Instant startAt) throws IOException, InterruptedException {
+  private void run(Manifest manifest, @Nullable Instant startAt)
+      throws IOException, InterruptedException {
     Path run = data.resolve(plan.run());
-    Manifest manifest = joinSetUp();
     if (host.loadShare() == 0) {
       var _ = gatherOnly(manifest);
     }
@@ -147,17 +156,30 @@ public final class LoadHost {
     Thread.sleep(Duration.ofDays(365));
   }
 
-  private Manifest joinSetUp() throws IOException, InterruptedException {
+  private Manifest setUp() throws IOException, InterruptedException {
     SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
     List<Path> shown = new ArrayList<>(setUp.files());
     shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
     shown.add(lightsFolder().resolve(Directory.FILE));
     IntStream.range(0, LightParts.MOST)
         .forEach(part -> shown.add(lightsFolder().resolve(LightParts.name(part))));
-    exchange.show(host.loadAddress(), this::notice, data, shown);
+    exchange.show(this::notice, data, shown);
+    List<Host> sources = plan.sourcesFor(host);
     try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
-      return exchange.fetchManifest(plan.manifestSourceFor(host), data);
+      for (Path file : filesNeeded()) {
+        exchange.fetch(sources, data, file);
+      }
+      Manifest manifest = exchange.fetchManifest(sources, data);
+      milestones.reach(plan.isRehearsal() ? Phase.WARM_UP_SET_UP : Phase.SET_UP);
+      return manifest;
     }
+  }
+
+  /** Ready-made ballots need the roll and the authorities' keys too. */
+  private List<Path> filesNeeded() {
+    return plan.boardOnly() && host.loadShare() > 0
+        ? exchange.electionFiles()
+        : List.of(exchange.election().credentialSeedFile());
   }
 
   private Path lightsFolder() {
@@ -166,123 +188,130 @@ public final class LoadHost {
 
   private LoadSummary.WithHistory play(Manifest manifest, @Nullable Instant startAt)
       throws IOException, InterruptedException {
-    Path seed = exchange.fetchFromSetUp(data, exchange.election().credentialSeedFile());
-    CredentialSeed credentials = CredentialSeed.read(seed, manifest.definition());
-    milestones.reach(plan.isRehearsal() ? Phase.WARM_UP_SET_UP : Phase.SET_UP);
-    Host source = plan.lightSiteFor(host);
-    RecordSource lights =
-        source.equals(host)
-            ? RecordSource.folder(data.resolve(lightsFolder()))
-            : exchange.folderAt(source, lightsFolder());
-    try (LightSite site = source.equals(host) ? startSite() : null;
-        Load generator =
-            plan.boardOnly()
-                ? posters()
-                : new LoadGenerator(
-                    plan.workload(),
-                    manifest,
-                    credentials::credential,
-                    host.loadShare(),
-                    plan.loadHosts().size(),
-                    new LightReader(manifest, lights, System::nanoTime))) {
-      if (site != null) {
-        site.serve(manifest, plan.workload(), data.resolve(lightsFolder()));
-      }
-      playing = generator;
-      generator.warmUp();
+    serveLights(manifest);
+    try (Load load = plan.boardOnly() ? posters() : voters(manifest)) {
+      playing = load;
       warm = true;
       if (!plan.isRehearsal()) {
         milestones.reach(Phase.READY);
       }
       Instant start =
           host.loadShare() > 1
-              ? exchange.awaitStart(plan.announcerFor(host))
-              : startAt != null ? startAt : onceAllAreReady(manifest);
-      startMs = start.toEpochMilli();
+              ? exchange.awaitStart(plan.announcersFor(host))
+              : startAt != null ? startAt : onceReady(manifest);
+      begin(start);
       out.println("Voting starts at " + start);
-      trace(site, start);
       LoadClock clock = new LoadClock(start);
       try (Background<Boolean> _ =
-          site == null ? null : new Background<>("lights", () -> measure(site, start))) {
+          site == null ? null : new Background<>("lights", () -> measure(clock))) {
         clock.sleepUntil(-CONNECT_LEAD_S);
-        generator.connect();
-        return generator.run(clock, new Narrator(clock, out::println));
+        load.connect();
+        return load.run(clock, new Narrator(clock, out::println));
       }
     }
   }
 
-  private Posters posters() throws IOException, InterruptedException {
-    for (Path file : exchange.publicFiles()) {
-      exchange.fetch(plan.manifestSourceFor(host).nodesAddress(), data, file);
+  private Load voters(Manifest manifest) throws IOException {
+    Path seed = data.resolve(exchange.election().credentialSeedFile());
+    RecordSource lights =
+        site != null
+            ? RecordSource.folder(data.resolve(lightsFolder()))
+            : exchange.folderAt(plan.lightSiteFor(host), lightsFolder());
+    LoadGenerator generator =
+        new LoadGenerator(
+            plan.workload(),
+            manifest,
+            CredentialSeed.read(seed, manifest.definition())::credential,
+            host.loadShare(),
+            plan.loadHosts().size(),
+            new LightReader(manifest, lights, System::nanoTime));
+    if (!plan.warmUp()) {
+      generator.warmUp();
     }
-    for (int j = 1; j <= Workload.AUTHORITIES; j++) {
-      exchange.fetchFromSetUp(data, exchange.election().authorityKeyFile(j));
-    }
+    return generator;
+  }
+
+  private Load posters() throws IOException {
     LocalElection election = LocalElection.open(data.resolve(plan.election()));
-    return new Posters(plan.workload(), election, host.loadShare(), plan.loadHosts().size());
+    Posters posters =
+        new Posters(plan.workload(), election, host.loadShare(), plan.loadHosts().size());
+    posters.makeBallots();
+    return posters;
   }
 
   /** For a host that plays no voter. It runs until it is interrupted. */
   private boolean gatherOnly(Manifest manifest) throws IOException, InterruptedException {
-    try (LightSite site = startSite()) {
+    serveLights(manifest);
+    Instant start = exchange.awaitStart(plan.announcersFor(host));
+    begin(start);
+    return measure(new LoadClock(start));
+  }
+
+  private void serveLights(Manifest manifest) throws IOException {
+    if (site != null) {
       site.serve(manifest, plan.workload(), data.resolve(lightsFolder()));
-      Instant start = exchange.awaitStart(plan.announcerFor(host));
-      startMs = start.toEpochMilli();
-      trace(site, start);
-      return measure(site, start);
     }
   }
 
-  private LightSite startSite() throws IOException {
-    return new LightSite("lights-" + (plan.lightSites().indexOf(host) + 1), Cores.ANY, data);
+  private void begin(Instant start) throws IOException {
+    if (site != null) {
+      site.loadBegins(start);
+    }
+    startMs = start.toEpochMilli();
+    if (!plan.isRehearsal()) {
+      exchange.trace(
+          new Tracer.Machine(
+              host.machine(), false, Cores.ANY, milestones, data, this::samples, Map::of),
+          start);
+    }
   }
 
-  private void trace(@Nullable LightSite site, Instant start) {
-    exchange.trace(
-        new Tracer.Machine(
-            host.machine(), false, Cores.ANY, milestones, data, () -> samples(site), Map::of),
-        start);
+  private List<Sample> siteSamples() {
+    return site == null ? List.of() : site.samples();
   }
 
-  private List<Sample> samples(@Nullable LightSite site) {
-    List<Sample> all = new ArrayList<>(site == null ? List.of() : site.samples());
+  private List<Sample> samples() {
+    List<Sample> all = new ArrayList<>(siteSamples());
     if (host.loadShare() > 0) {
       all.add(LoadGenerator.sample(host.loadShare(), ProcessHandle.current()));
     }
     return all;
   }
 
-  /** Tells the site the start, and samples it until interrupted. */
-  private boolean measure(LightSite site, Instant start) throws IOException, InterruptedException {
-    site.loadBegins(start);
-    LoadClock clock = new LoadClock(start);
+  /** Samples the site until interrupted. */
+  private boolean measure(LoadClock clock) throws IOException, InterruptedException {
     clock.sleepUntil(0);
-    lightsMeter.add(site.samples());
+    lightsMeter.add(siteSamples());
     lightsMeter.loadBegins();
-    var _ = lightsMeter.markWarmed(clock, plan.workload(), site::samples);
+    var _ = lightsMeter.markWarmed(clock, plan.workload(), this::siteSamples);
     while (true) {
       Thread.sleep(FileSharing.POLL);
-      lightsMeter.add(site.samples());
+      lightsMeter.add(siteSamples());
     }
   }
 
   /** Each need be ready only once, since of a thousand some one is always slow to answer. */
-  private Instant onceAllAreReady(Manifest manifest) throws InterruptedException {
+  private Instant onceReady(Manifest manifest) throws InterruptedException {
     Probe probe = new Probe(manifest, exchange.network());
+    Stragglers stragglers = new Stragglers(plan.hosts().size());
     Instant tellAt = Instant.now().plus(PROGRESS_EVERY);
     List<String> nodes = probe.notReady();
     List<Host> cold = plan.loadHosts();
     while (true) {
       nodes = probe.notReady(Set.copyOf(nodes)::contains);
       cold = stillCold(cold);
-      if (nodes.isEmpty() && cold.isEmpty()) {
+      List<String> late = Stream.concat(cold.stream().map(Host::name), nodes.stream()).toList();
+      if (!stragglers.areAwaited(late.size(), Instant.now())) {
+        if (!late.isEmpty()) {
+          out.println("Starting without " + late);
+        }
         return Instant.now().plus(LEAD);
       }
       if (Instant.now().isAfter(tellAt)) {
         tellAt = Instant.now().plus(PROGRESS_EVERY);
         out.printf(
             "Waiting for %d load generators and %d nodes, such as %s%n",
-            cold.size(), nodes.size(), nodes.stream().limit(4).toList());
+            cold.size(), nodes.size(), late.stream().limit(4).toList());
       }
       Thread.sleep(FileSharing.POLL);
     }
@@ -299,7 +328,6 @@ public final class LoadHost {
   private HostStatus notice() {
     Load generator = playing;
     return new HostStatus.Load(
-        plan.run(),
         warm,
         startMs,
         generator == null ? 0 : generator.receipts(),

@@ -41,8 +41,8 @@ public final class NodeHost {
   private final UsageMeter meter = new UsageMeter();
   private volatile @Nullable Cluster running;
 
-  private NodeHost(Plan plan, Host host, Path data, FileSharing exchange, PrintStream out) {
-    this.plan = plan;
+  private NodeHost(Host host, Path data, FileSharing exchange, PrintStream out) {
+    this.plan = exchange.plan();
     this.host = host;
     this.data = data;
     this.exchange = exchange;
@@ -57,17 +57,22 @@ public final class NodeHost {
       throw new IllegalArgumentException("the plan gives " + name + " no node to run");
     }
     Path run = data.resolve(folder.plan().run());
-    try (NodeJvms jvms = new NodeJvms(host.nodes(), run.resolve("logs"))) {
+    try (FileSharing exchange = new FileSharing(folder);
+        NodeJvms jvms = new NodeJvms(host.nodes(), run.resolve("logs"))) {
+      exchange.listen(host.nodesAddress());
+      host.nodes().forEach(node -> exchange.showLog(node, jvms.logs.resolve(node.name() + ".log")));
+      NodeHost real = new NodeHost(host, data, exchange, out);
       if (folder.plan().warmUp() && !Files.exists(run.resolve(NODES_DATA))) {
-        PlanFolder rehearsal = folder.rehearsal();
-        try (FileSharing exchange = new FileSharing(rehearsal)) {
-          new NodeHost(rehearsal.plan(), host, data, exchange, out)
-              .run(jvms, rehearsal.plan().leftAtS());
+        NodeHost throwaway = new NodeHost(host, data, exchange.rehearsal(), out);
+        Manifest manifest = throwaway.setUp(jvms.milestones);
+        try (Background<Manifest> setUp =
+            new Background<>("set-up", () -> real.setUp(jvms.milestones))) {
+          throwaway.run(manifest, jvms, throwaway.plan.leftAtS());
           jvms.milestones.reach(Phase.WARM_UP);
+          real.run(setUp.join(), jvms, YEAR_S);
         }
-      }
-      try (FileSharing exchange = new FileSharing(folder)) {
-        new NodeHost(folder.plan(), host, data, exchange, out).run(jvms, YEAR_S);
+      } else {
+        real.run(real.setUp(jvms.milestones), jvms, YEAR_S);
       }
     }
   }
@@ -101,20 +106,34 @@ public final class NodeHost {
     }
   }
 
-  private void run(NodeJvms jvms, double untilS) throws IOException, InterruptedException {
-    List<Path> shown = new ArrayList<>(exchange.publicFiles());
-    plan.layout().nodes().stream().map(this::keyFile).distinct().forEach(shown::add);
-    shown.add(exchange.election().credentialSeedFile());
-    shown.add(exchange.election().officerKeyFile());
+  /** The first host leads the set-up, and the others fetch its files. */
+  private Manifest setUp(Milestones milestones) throws IOException, InterruptedException {
     SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
+    List<Path> shown = new ArrayList<>(exchange.electionFiles());
     shown.addAll(setUp.files());
-    exchange.show(host.nodesAddress(), this::notice, data, shown);
+    exchange.show(this::notice, data, shown);
     Path election = data.resolve(plan.election());
-    obtainElection(election, setUp);
+    if (!host.equals(plan.nodeHosts().getFirst())) {
+      List<Host> sources = plan.sourcesFor(host);
+      out.println("Fetching the election from " + sources.getFirst().name());
+      try (Background<Boolean> _ = setUp.help(host, out)) {
+        for (Path file : exchange.electionFiles()) {
+          exchange.fetch(sources, data, file);
+        }
+      }
+    } else if (!Files.exists(election)) {
+      setUp.lead(election, out);
+    }
     // Once here, or every node would index the roll and the tables at the same time.
     Manifest manifest = LocalElection.open(election).folder().manifest();
     out.println("Election " + manifest.idHex());
-    jvms.milestones.reach(plan.isRehearsal() ? Phase.WARM_UP_SET_UP : Phase.SET_UP);
+    milestones.reach(plan.isRehearsal() ? Phase.WARM_UP_SET_UP : Phase.SET_UP);
+    return manifest;
+  }
+
+  private void run(Manifest manifest, NodeJvms jvms, double untilS)
+      throws IOException, InterruptedException {
+    Path election = data.resolve(plan.election());
     Cluster cluster =
         jvms.serve(plan.workload(), election, data.resolve(plan.run()).resolve(NODES_DATA));
     running = cluster;
@@ -125,17 +144,19 @@ public final class NodeHost {
         plan.isRehearsal()
             ? null
             : new Background<>("ready", () -> markReady(probe, own, jvms.milestones))) {
-      Instant start = exchange.awaitStart(plan.announcerFor(host));
-      exchange.trace(
-          new Tracer.Machine(
-              host.name(),
-              false,
-              Cores.ANY,
-              jvms.milestones,
-              jvms.logs,
-              cluster::samples,
-              () -> probe.steps(own::contains)),
-          start);
+      Instant start = exchange.awaitStart(plan.announcersFor(host));
+      if (!plan.isRehearsal()) {
+        exchange.trace(
+            new Tracer.Machine(
+                host.name(),
+                false,
+                Cores.ANY,
+                jvms.milestones,
+                jvms.logs,
+                cluster::samples,
+                () -> probe.steps(own::contains)),
+            start);
+      }
       play(cluster, new LoadClock(start), untilS);
     }
   }
@@ -164,37 +185,10 @@ public final class NodeHost {
     }
   }
 
-  /** The first host leads the set-up. The others pass its public files down a binary tree. */
-  private void obtainElection(Path election, SharedSetUp setUp)
-      throws IOException, InterruptedException {
-    int index = plan.nodeHosts().indexOf(host);
-    if (index > 0) {
-      String parent = plan.nodeHosts().get((index - 1) / 2).nodesAddress();
-      out.println("Fetching the election from " + parent);
-      try (Background<Boolean> _ = setUp.help(host, out)) {
-        for (Path file : exchange.publicFiles()) {
-          exchange.fetch(parent, data, file);
-        }
-      }
-      for (NodeSpec node : host.nodes()) {
-        exchange.fetchFromSetUp(data, keyFile(node));
-      }
-    } else if (!Files.exists(election)) {
-      setUp.lead(election, out);
-    }
-  }
-
-  private Path keyFile(NodeSpec node) {
-    return node.owner().isAuthority()
-        ? exchange.election().authorityKeyFile(node.owner().number())
-        : exchange.election().replicaKeyFile(node.owner().number());
-  }
-
   private HostStatus notice() {
     Cluster cluster = running;
     meter.add(cluster == null ? List.of() : cluster.samples());
     return new HostStatus.Nodes(
-        plan.run(),
         ProcessHandle.current().pid(),
         meter.usage(),
         cluster == null ? List.of() : cluster.crashes());

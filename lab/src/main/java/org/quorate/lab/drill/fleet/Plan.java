@@ -76,13 +76,19 @@ public record Plan(
   }
 
   /**
-   * The load host from which another host learns the start. Only a few ask the first, and they tell
-   * the rest, so that a thousand machines do not all poll one.
+   * The load hosts from which another host learns the start. Only a few ask the first, and they
+   * tell the rest, so that a thousand machines do not all poll one.
    */
-  Host announcerFor(Host asker) {
+  List<Host> announcersFor(Host asker) {
     List<Host> announcers = announcers();
-    return announcers.get(
-        announcers.contains(asker) ? 0 : hosts.indexOf(asker) % announcers.size());
+    return announcers.contains(asker)
+        ? announcers.subList(0, 1)
+        : two(announcers, hosts.indexOf(asker));
+  }
+
+  /** The second stands in if the first is lost, as one of a thousand machines may be. */
+  private static List<Host> two(List<Host> among, int first) {
+    return List.of(among.get(first % among.size()), among.get((first + 1) % among.size()));
   }
 
   private List<Host> announcers() {
@@ -103,10 +109,19 @@ public record Plan(
     return sites.contains(load) ? load : sites.get(load.loadShare() % sites.size());
   }
 
-  /** The node host that a load host polls for the manifest. The first is busy with the set-up. */
-  Host manifestSourceFor(Host load) {
-    List<Host> sources = nodeHosts();
-    return sources.get(load.loadShare() % sources.size());
+  /**
+   * The node hosts from which a host takes the election's files. The first node host makes them,
+   * and the others pass them down a binary tree, from a parent or else from its sibling.
+   */
+  List<Host> sourcesFor(Host host) {
+    List<Host> tree = nodeHosts();
+    int index = tree.indexOf(host);
+    if (index < 0) {
+      return two(tree, host.loadShare());
+    }
+    int parent = (index - 1) / 2;
+    int sibling = parent == 0 ? 0 : parent % 2 == 1 ? parent + 1 : parent - 1;
+    return List.of(tree.get(parent), tree.get(sibling));
   }
 
   public Layout layout() {

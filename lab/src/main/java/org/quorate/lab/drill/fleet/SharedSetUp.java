@@ -9,6 +9,9 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +37,12 @@ import org.quorate.protocol.roll.Roll;
  */
 final class SharedSetUp {
   /** The first host pays for each slice that it fetches, and more would save only seconds. */
-  private static final int MAX_SLICES = 128;
+  private static final int MAX_SLICES = 64;
 
   private static final int CHUNK_MEMBERS = 512;
+
+  /** How much later than twice the first host's time another's slice may come. */
+  private static final Duration SLICE_PATIENCE = Duration.ofSeconds(20);
 
   private final Plan plan;
   private final Path data;
@@ -72,11 +78,14 @@ final class SharedSetUp {
         plan.layout().beginElection(workload, workload.questionTexts(), unfinished);
     Definition definition = SetUp.readDefinition(begun.electionDir());
     out.println("Making the roll on " + makers.size() + " hosts");
+    Instant began = Instant.now();
     makeSlice(makers.getFirst());
+    gatherSlices(
+        Instant.now().plus(SLICE_PATIENCE).plus(Duration.between(began, Instant.now())), out);
     MemorySegment[] slices = new MemorySegment[makers.size()];
     try (Arena arena = Arena.ofShared()) {
       for (int i = 0; i < slices.length; i++) {
-        slices[i] = fetchSlice(makers.get(i), definition, arena);
+        slices[i] = mapSlice(makers.get(i), definition, arena);
       }
       begun.finish((_, from, to) -> join(slices, definition, from, to), Progress.to(out));
     }
@@ -146,10 +155,32 @@ final class SharedSetUp {
     }
   }
 
-  private MemorySegment fetchSlice(Host host, Definition definition, Arena arena)
+  /** A host that is lost or late holds nobody up: its slice is computed here. */
+  private void gatherSlices(Instant limit, PrintStream out)
       throws IOException, InterruptedException {
-    String address = host.nodes().isEmpty() ? host.loadAddress() : host.nodesAddress();
-    try (FileChannel file = FileChannel.open(exchange.fetch(address, data, sliceFile(host)))) {
+    List<Background<Path>> fetches = new ArrayList<>();
+    try {
+      for (Host host : makers) {
+        List<String> from =
+            List.of(host.nodes().isEmpty() ? host.loadAddress() : host.nodesAddress());
+        fetches.add(
+            new Background<>("slice", () -> exchange.fetch(from, data, sliceFile(host), limit)));
+      }
+      for (int i = 0; i < makers.size(); i++) {
+        try {
+          var _ = fetches.get(i).join();
+        } catch (IOException late) {
+          out.println("Computing the part of " + makers.get(i).name() + ", which has not come");
+          makeSlice(makers.get(i));
+        }
+      }
+    } finally {
+      fetches.forEach(Background::close);
+    }
+  }
+
+  private MemorySegment mapSlice(Host host, Definition definition, Arena arena) throws IOException {
+    try (FileChannel file = FileChannel.open(data.resolve(sliceFile(host)))) {
       MemorySegment slice = file.map(MapMode.READ_ONLY, 0, file.size(), arena);
       byte[] hash = definition.hash();
       if (slice.asSlice(file.size() - hash.length).mismatch(MemorySegment.ofArray(hash)) >= 0) {

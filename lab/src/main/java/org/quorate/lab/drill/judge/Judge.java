@@ -77,25 +77,24 @@ public record Judge(
       clock.sleepUntil(workload.closesS());
       published = awaitCount(officer, Checker.dueToOpen(faults));
     }
-    List<Usage> usage = new ArrayList<>(stage.usage());
-    List<Map<String, Histogram>> steps =
-        new ArrayList<>(new Probe(manifest, network).steps(_ -> true).values());
+    List<Usage> usage;
+    List<Map<String, Histogram>> steps;
     List<String> allNotes = new ArrayList<>(notes);
-    allNotes.add(skippedProofs());
-    List<MachineTrace.WithSteps> traces = stage.traces();
+    List<MachineTrace.WithSteps> traces;
+    List<LoadSummary.WithHistory> histories;
+    try (var fetching = new Background<>("histories", stage::histories);
+        var tracing = new Background<>("traces", stage::traces)) {
+      usage = new ArrayList<>(stage.usage());
+      steps = new ArrayList<>(new Probe(manifest, network).steps(_ -> true).values());
+      allNotes.add(skippedProofs());
+      stage.keepLogs(out.resolve("logs"));
+      traces = tracing.join();
+      histories = fetching.join();
+    }
+    say.accept("only the replicas are still needed, to copy the public record");
     List<LoadSummary> loads = new ArrayList<>();
     List<AttemptRecord> history = new ArrayList<>();
     Set<SeenHead> heads = new HashSet<>(watcher.heads());
-    Path board = out.resolve("board");
-    List<LoadSummary.WithHistory> histories;
-    Optional<RecordFacts> uncopied;
-    try (Background<Optional<RecordFacts>> copy =
-        new Background<>("record", () -> copyRecord(board))) {
-      histories = stage.histories();
-      uncopied = copy.join();
-    }
-    stage.release();
-    say.accept("the nodes and load generators are no longer needed");
     for (LoadSummary.WithHistory load : histories) {
       loads.add(load.summary());
       history.addAll(load.history());
@@ -103,9 +102,16 @@ public record Judge(
       usage.add(load.summary().usage());
       steps.addAll(load.summary().steps().values());
     }
-    history.sort(Comparator.comparingInt(AttemptRecord::arrivedMs));
-    HistoryFile.write(out.resolve("history.jsonl"), history);
-    writeReceipts(loads, out.resolve("receipts"));
+    Path board = out.resolve("board");
+    Optional<RecordFacts> uncopied;
+    try (var copy = new Background<>("record", () -> copyRecord(board))) {
+      history.sort(Comparator.comparingInt(AttemptRecord::arrivedMs));
+      HistoryFile.write(out.resolve("history.jsonl"), history);
+      writeReceipts(loads, out.resolve("receipts"));
+      uncopied = copy.join();
+    }
+    stage.release();
+    say.accept("the nodes and load generators are no longer needed");
     RecordFacts record = uncopied.orElseGet(() -> audit(board, heads));
     Observations seen =
         new Observations(
@@ -198,7 +204,6 @@ public record Judge(
 
   /** Empty if it succeeds. */
   private Optional<RecordFacts> copyRecord(Path board) {
-    say.accept("copying the public record");
     try (PublicRecord replicas = PublicRecord.replicas(manifest.definition(), network)) {
       Mirror.copy(replicas, board, Optional.of(manifest.idHex()), Progress.NONE);
       return Optional.empty();

@@ -1,6 +1,7 @@
 package org.quorate.lab.drill.judge;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Usage;
@@ -24,8 +25,11 @@ public interface Stage {
   /** What each machine that answers has done since then. */
   List<MachineTrace.WithSteps> traces();
 
-  /** A line for each node that stopped although no fault stopped it. */
+  /** A line for each process that stopped although no fault stopped it. */
   List<String> crashes();
+
+  /** Puts the nodes' logs in this folder, unless they are written there. */
+  default void keepLogs(Path folder) throws IOException {}
 
   /** Says that the nodes are no longer needed. */
   void release() throws IOException;

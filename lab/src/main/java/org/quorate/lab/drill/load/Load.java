@@ -1,14 +1,10 @@
 package org.quorate.lab.drill.load;
 
-import java.io.IOException;
 import java.util.function.Consumer;
 import org.quorate.lab.drill.LoadClock;
 
 /** One share of a workload's arrivals, and what plays them. */
 public interface Load extends AutoCloseable {
-  /** Does whatever takes long, before the start is set. */
-  void warmUp() throws IOException;
-
   /** Call it a few seconds before the start. */
   void connect();
 

@@ -111,7 +111,6 @@ public final class LoadGenerator implements Load {
   }
 
   /** Gets the code compiled. Nothing that it computes is of use to any voter. */
-  @Override
   public void warmUp() {
     Group.warmUp();
     WarmUp.run(manifest.parameters());

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.base.Json;
 import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.HistoryFile;
@@ -43,7 +44,7 @@ public record LoadSummary(
 
     public void write(Path summaryFile, Path historyFile) throws IOException {
       HistoryFile.write(historyFile, history);
-      Files.writeString(summaryFile, DrillJson.pretty(summary));
+      Files.write(summaryFile, Json.MAPPER.writeValueAsBytes(summary));
     }
   }
 }

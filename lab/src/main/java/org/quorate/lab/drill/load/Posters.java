@@ -73,8 +73,8 @@ public final class Posters implements Load {
     ballots = new byte[arrivals.size()][];
   }
 
-  @Override
-  public void warmUp() throws IOException {
+  /** Takes some milliseconds of CPU for each. Call it first. */
+  public void makeBallots() throws IOException {
     Group.warmUp();
     List<AuthoritySecrets> secrets =
         IntStream.rangeClosed(1, Workload.AUTHORITIES)
