@@ -3,6 +3,7 @@ package org.quorate.boardclient.health;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,9 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
     books = Directory.books(network, definition);
     probe = new BoardProbe(manifest);
     board = new BoardHealth(manifest);
-    network.after(Duration.ZERO, () -> turn(0));
+    // Or hundreds of servers that start together would all call the same worker, and keep to it.
+    int first = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    network.after(Duration.ZERO, () -> turn(first));
   }
 
   private void turn(long turn) {
