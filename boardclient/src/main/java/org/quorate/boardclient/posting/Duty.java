@@ -20,7 +20,11 @@ public record Duty(int cores, int beatMs, List<Integer> workers) {
   /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
   private static final int RATE_PER_WORKER = 2000;
 
-  /** A small worker takes this many for each of its cores, since it also sends each ten times. */
+  /**
+   * A small worker takes this many for each of its cores, since it also sends each ten times. One
+   * core is left for its peers' batches, or half of the only one. See
+   * journal/thousand-machines-again.md.
+   */
   private static final int RATE_PER_CORE = 500;
 
   private static final int MOST_IN_A_BYTE = 255;
@@ -32,7 +36,7 @@ public record Duty(int cores, int beatMs, List<Integer> workers) {
 
   /** How many ballots a second a worker of this size is meant to take. */
   public static int rateFor(int cores) {
-    return (int) Math.min(RATE_PER_WORKER, (long) cores * RATE_PER_CORE);
+    return Math.clamp((cores - 1L) * RATE_PER_CORE, RATE_PER_CORE / 2, RATE_PER_WORKER);
   }
 
   /**

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Replica 3 of ten, with workers of one core. With five, its order of duty is 2, 3, 4, 0, 1. */
+/** Replica 3 of ten, with workers of two cores. With five, its order of duty is 2, 3, 4, 0, 1. */
 class DutyRosterTest {
   private final Set<Integer> silent = new HashSet<>();
   private final Set<Integer> unfit = new HashSet<>();
@@ -22,7 +22,7 @@ class DutyRosterTest {
       for (int worker = 0; worker < workers; worker++) {
         int share = onDuty.contains(worker) ? rate / onDuty.size() : 0;
         if (!silent.contains(worker)) {
-          roster.report(new WorkerLoad(worker, 1, share, !unfit.contains(worker)), now);
+          roster.report(new WorkerLoad(worker, 2, share, !unfit.contains(worker)), now);
         }
       }
       onDuty = roster.onDuty(now);
