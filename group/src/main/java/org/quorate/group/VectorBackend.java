@@ -48,11 +48,15 @@ final class VectorBackend {
    * an object for every vector, and afterwards nothing, which is a surer sign than any timing.
    */
   static boolean compile() {
+    return compile(kernels(INSTANCE));
+  }
+
+  static boolean compile(List<Runnable> kernels) {
     ThreadMXBean thread = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     if (thread == null || thread.getCurrentThreadAllocatedBytes() < 0) {
       return false;
     }
-    List<Runnable> cold = new ArrayList<>(kernels(INSTANCE));
+    List<Runnable> cold = new ArrayList<>(kernels);
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (int calls = 0; !cold.isEmpty(); calls += CALLS_PER_ROUND) {
       if (System.nanoTime() - deadline > 0) {

@@ -28,7 +28,7 @@ final class VectorField extends Field<double[]> {
   /** 2^255 is 19 modulo p. */
   static final double WRAP = 19 * 0x1p-255;
 
-  private static final VectorSpecies<Long> LONGS = SPECIES.withLanes(long.class);
+  static final VectorSpecies<Long> LONGS = SPECIES.withLanes(long.class);
   private static final long[] LANE_BITS = LongStream.range(0, LANES).map(j -> 1L << j).toArray();
 
   /** Adding item i and subtracting it again rounds to a multiple of 2^e(i+1). */

@@ -1,2 +1,2 @@
-/** ristretto255, scalars, batch operations and Schnorr signatures. */
+/** ristretto255, scalars, batch operations, Schnorr signatures and ML-KEM. */
 package org.quorate.group;

@@ -1,6 +1,7 @@
 package org.quorate.group;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ final class TimingProbe {
     probe("scalar arithmetic", s -> s.square().add(s).negate().encode());
     probe("fixed base, encoded", s -> FixedBase.BASE.multiply(s).encode());
     probe("two variable bases, encoded", s -> Point.encodeAll(Point.multiplyAll(s, points)));
+    VectorKem lanes = new VectorKem();
+    List<byte[]> key = List.of(new MlKem(new Random(1)).publicKey());
+    probe("ML-KEM in lanes, by its message", s -> lanes.encapsulate(key, List.of(s.encode())));
     probe("control: variable time", s -> new MultiScalar().add(s, Point.BASE).evaluate());
   }
 

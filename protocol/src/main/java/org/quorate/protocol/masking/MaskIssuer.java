@@ -2,9 +2,12 @@ package org.quorate.protocol.masking;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.group.Entropy;
+import org.quorate.group.MlKem;
 import org.quorate.group.Point;
 import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.SessionName;
@@ -27,6 +30,12 @@ public final class MaskIssuer {
       MaskJob job, byte[] serial, Mask mask, Mask hidden, Wrapping.@Nullable Context wrapping) {}
 
   private record Committed(Drawn drawn, byte[] commitment) {}
+
+  private record Plain(Drawn drawn, byte[] note) {
+    List<byte[]> keys() {
+      return drawn.wrapping == null ? List.of() : List.of(drawn.wrapping.to().kem());
+    }
+  }
 
   private final Manifest manifest;
   private final int authority;
@@ -58,14 +67,26 @@ public final class MaskIssuer {
             (drawn, points) -> new Committed(drawn, points.getFirst().encode()))
         .together(
             this::sign,
-            (committed, signature) -> {
-              Drawn drawn = committed.drawn;
-              byte[] plain = note.apply(drawn.job, reply(committed, signature)).encode();
-              return drawn.wrapping == null
-                  ? plain
-                  : Wrapping.wrap(drawn.wrapping, drawn.serial, plain);
-            })
+            (committed, signature) ->
+                new Plain(
+                    committed.drawn,
+                    note.apply(committed.drawn.job, reply(committed, signature)).encode()))
+        .pooled(Plain::keys, MaskIssuer::encapsulate, MaskIssuer::wrap)
         .results();
+  }
+
+  private static List<Optional<MlKem.Encapsulated>> encapsulate(List<byte[]> keys) {
+    return MlKem.encapsulateAll(keys).stream().map(Optional::ofNullable).toList();
+  }
+
+  private static byte[] wrap(Plain plain, List<Optional<MlKem.Encapsulated>> secrets) {
+    Wrapping.Context context = plain.drawn.wrapping;
+    if (context == null) {
+      return plain.note;
+    }
+    MlKem.Encapsulated secret =
+        secrets.getFirst().orElseThrow(() -> new Malformed("the ML-KEM key is malformed"));
+    return Wrapping.wrap(context, secret, plain.drawn.serial, plain.note);
   }
 
   private static List<byte[]> points(MaskJob job) {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.quorate.group.FixedBase;
+import org.quorate.group.MlKem;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.SessionName;

@@ -2,6 +2,7 @@ package org.quorate.protocol.masking;
 
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.group.MlKem;
 import org.quorate.protocol.encoding.Sizes;
 
 /**

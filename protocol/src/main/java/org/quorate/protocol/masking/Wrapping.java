@@ -9,6 +9,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Malformed;
+import org.quorate.group.MlKem;
 import org.quorate.group.Point;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.definition.Manifest;
@@ -73,8 +74,7 @@ public final class Wrapping {
   }
 
   /** The authority's side: wraps a note under a new key. */
-  static byte[] wrap(Context context, byte[] serial, byte[] note) {
-    MlKem.Encapsulated kem = MlKem.encapsulate(context.to.kem());
+  static byte[] wrap(Context context, MlKem.Encapsulated kem, byte[] serial, byte[] note) {
     return new Wrapping(
             context, serial, kem.ciphertext(), context.seedHash.length > 0, kem.secret())
         .encrypt(CIPHER.get(), note);
