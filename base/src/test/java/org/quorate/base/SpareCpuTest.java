@@ -14,8 +14,25 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class SpareCpuTest {
   private static int niceness() throws IOException {
+    return field(16);
+  }
+
+  private static int policy() throws IOException {
+    return field(38);
+  }
+
+  private static int field(int afterName) throws IOException {
     String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[afterName]);
+  }
+
+  @Test
+  void onlyItsIdleThreadsGetTheIdlePolicy() throws Exception {
+    int before = policy();
+    try (var pool = Executors.newSingleThreadExecutor(SpareCpu.idleThreads(Thread::new))) {
+      assertEquals(5, pool.submit(SpareCpuTest::policy).get());
+    }
+    assertEquals(before, policy());
   }
 
   @Test

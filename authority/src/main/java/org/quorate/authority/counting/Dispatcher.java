@@ -116,6 +116,7 @@ public final class Dispatcher {
   boolean count(CertifiedLog log, long from, long goal, long limit, Duration time, Sink sink)
       throws IOException, InterruptedException {
     long began = System.nanoTime();
+    local.logHas(log.size());
     for (long next = from; next < goal; ) {
       finished.drainPermits();
       assignments.removeIf(this::collect);
