@@ -9,7 +9,7 @@ Counters took 700 µs of the board's 2,870 (`BoardBenchmark` with real counting,
 
 It applies where the definition makes an authority and a replica one organisation. That replica is an *own replica*. Below, t is the threshold.
 
-1. An origin asks own replicas to verify before the others, while half again as many as it needs keep up: six of them.
+1. An origin asks own replicas to verify before the others, while half again as many as it needs are answering: six of them.
 2. A sequencer that has **itself checked the signatures** of a certificate with verified acks from t own replicas calls that batch *vouched for*. It says so in its feed, and never stores that.
 3. A worker's `/verified` lists those ballots beside the ones that it verified. The counter's rule is as before: it skips a proof only if its own replica, on a pinned link, names that ballot's leaf hash.
 4. While the log is quiet, a counter verifies every ballot again from its saved mark, and halts on an invalid one. Its opening does not wait for that.
@@ -62,7 +62,8 @@ An audit skips nothing. An authority with no own replica skips nothing either.
 | The flag from the committed certificate, as in the prototype | A sequencer that lags commits blocks whose acks it never checked. That is safe only if every quorum holds t own replicas |
 | Always prefer own replicas, as 0.3.0 did | With three down, the four that are left verified every ballot, on the path of every receipt |
 | Prefer them while six are *quick* | It gained nothing on a busy board: see below |
-| **Prefer them while six keep up** | Chosen. In an outage the work is spread as before, and counters verify what they must |
+| Prefer them while six *keep up* | It too gained nothing on a fleet: see below |
+| **Prefer those that keep up, while six answer** | Chosen. In an outage the work is spread as before, and counters verify what they must |
 
 The prototype took counters from 629 to 765 µs a ballot to 207 to 294, and the whole board from 2,870 to 2,400, on the rig above.
 
@@ -84,7 +85,31 @@ The two rules took turns every 4 s in one run of that rig, 60 ms apart at 120 a 
 Its price: an own replica that delays one verification in four on purpose stays preferred, and each such batch waits until its answer is late.
 
 A counter also gave its own replica 300 ms, and then asked nothing for 5 s. In a starved drill some counters skipped no proof at all. One slow answer now costs one range. That was not timed by itself.
-A drill's notes give what each counter skipped. **Neither change has run on many machines yet.**
+A drill's notes give what each counter skipped.
+
+## Nor did the second
+
+On the same fleet counters then left 34 to 75% of their proofs to their replicas, which is about what those verify anyway. `BusyBoardTest` shows why. In it own replicas stall four times as often as the others, and take 21 ms to verify against 11.
+
+- **The rule locked itself out.** *Slow* is measured against the usual certificate. Once the idle replicas verify, certificates are quick, so every own replica is slow, and only rare trials can clear it.
+- **One hiccup switched it off,** since all of six had to have answered their last request in time.
+- **Trials spoiled certificates.** An idle replica on trial answers before the fourth own one.
+
+Now only a *late* verification counts against a replica. The preference ends only if fewer than six answer at all. A replica that keeps up needs no trial meanwhile. One that is away ranks behind all others: on a busy board the living had as many faults as the dead.
+
+| simulated, 2,000 batches | silent replicas | vouched for, % | verifications asked of the silent | to a certificate, p50 / p99 in ms |
+|---|---|---|---|---|
+| Before | 0 | 3 | | 74 / 175 |
+| | 1 | 2 | 58 | 74 / 186 |
+| | 3 | 0 | 102 | 78 / 424 |
+| Six answer, and *slow* still counts | 0 | 98 | | 94 / 264 |
+| | 1 | 21 | 19 | 87 / 262 |
+| **Six answer, and only *late* counts** | 0 | 100 | | 94 / 270 |
+| | 1 | 93 | 36 | 94 / 286 |
+| | 3 | 0 | 45 | 81 / 479 |
+
+**Its price** is that certificates wait for the busier machines: 20 ms at the median here, and 95 at the p99. The model leaves out that those machines then lose their counters' verifying, which was 0.6 cores of four.
+We also tried choosing among all that keep up whenever few are quick. With three silent it asked for as many verifications, and the median rose to 89 ms.
 
 With seven replicas, a certificate has three verifiers and the threshold is four, so nothing is vouched for. Counters then skip only what their own replica verified.
 

@@ -20,8 +20,8 @@ import org.quorate.net.Endpoint;
  *
  * <p>Posts go to the nearest replica that is well and has room, and by the {@link DutyRota} among
  * those that are equally near. Each worker's {@link Pulse} shows both. A link leads to a worker
- * that its replica has put on {@link Duty}, and to a sibling only while that one fails its pulse
- * or is passed over for {@link Deafness}.
+ * that its replica has put on {@link Duty}, and to a sibling only while that one fails its pulse or
+ * is passed over for {@link Deafness}.
  *
  * <p>Each link has a window of posts, which grows by one with each receipt. A refusal halves it,
  * and blames nobody. A link that holds a post back while others serve theirs is benched: it sits

@@ -47,6 +47,11 @@ final class AckPatience {
     return allowing(LATE_FACTOR);
   }
 
+  /** A replica that is silent for this long has more than a hiccup. */
+  long awayMs() {
+    return 2 * lateMs();
+  }
+
   /** A verifier that takes longer holds certificates up. */
   long slowMs() {
     return allowing(SLOW_FACTOR);

@@ -31,8 +31,9 @@ import org.quorate.replica.sequencer.OwnReplicas;
  * workers of that replica to store, in {@link Waves}, and later batches are planned without the
  * late one.
  *
- * <p>While enough {@link OwnReplicas} keep up, the verifiers are chosen among them, which spares
- * every counter the work. An origin that is not one of them then signs only that it has stored.
+ * <p>While enough {@link OwnReplicas} answer, those that keep up are the first verifiers, which
+ * spares every counter the work. An origin that is not one of them then signs only that it has
+ * stored.
  *
  * <p>A crash forgets everything. Nobody holds a receipt for these batches, and voters post again.
  *
@@ -43,6 +44,9 @@ public final class BatchCertifier<B> {
   private static final long RETRY_MS = 100;
 
   private static final long RESUBMIT_MS = 500;
+
+  /** Behind any replica that answers, however many faults that has had. */
+  private static final int AWAY_RANK = 100;
 
   /** Checks acks on one batch, and says for each whether it is valid. */
   public interface AckChecker {
@@ -206,7 +210,7 @@ public final class BatchCertifier<B> {
   /** The same. Origins that give one common turn ask the same replicas to verify. */
   public Actions<B> start(B batch, BatchHeader header, OptionalLong commonTurn, long now) {
     List<Integer> replicas = new ArrayList<>(turns.next());
-    List<Integer> preferred = preferred();
+    List<Integer> preferred = preferred(now);
     commonTurn.ifPresent(
         turn -> replicas.sort(Comparator.comparingInt(peer -> placeAt(turn, peer, preferred))));
     replicas.sort(Comparator.comparing(peer -> !preferred.contains(peer)));
@@ -227,17 +231,23 @@ public final class BatchCertifier<B> {
   }
 
   /**
-   * The own replicas that keep up, if a certificate's verifiers can vouch for a batch and none need
+   * The own replicas that answer, if a certificate's verifiers can vouch for a batch and none need
    * verify over two batches in three. Otherwise none, since every receipt would wait for the same
    * few.
    */
-  private List<Integer> preferred() {
+  private List<Integer> preferred(long now) {
     int verifiers = members.faults() + 1;
-    List<Integer> able =
-        own.replicas().stream()
-            .filter(r -> r == self || records.get(r - 1).stream().anyMatch(WorkerRecord::keepsUp))
-            .toList();
+    List<Integer> able = own.replicas().stream().filter(r -> !isAway(r, now)).toList();
     return own.threshold() <= verifiers && 2 * able.size() >= 3 * verifiers ? able : List.of();
+  }
+
+  private boolean isAway(int replica, long now) {
+    return replica != self && owed.get(replica - 1).isAwaySince(now - patience.awayMs());
+  }
+
+  /** Whether a certificate may be planned on that worker. Any other must pass trials first. */
+  private static boolean isTrusted(Flight<?> flight, WorkerRecord worker) {
+    return flight.preferred.isEmpty() ? worker.isQuick() : worker.keepsUp();
   }
 
   /** A turn goes round the preferred among themselves, so that they share the work evenly. */
@@ -253,13 +263,15 @@ public final class BatchCertifier<B> {
     boolean signed = signature != null && signature.length == Signatures.BYTES;
     if (signed) {
       owed.get(ask.replica - 1).signed(ask.sentAt);
+    } else if (flight.ballots) {
+      owed.get(ask.replica - 1).refused();
     }
     if (signed && ask.verify && flight.ballots) {
       record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt);
     }
     boolean late = !signed || now - ask.sentAt > patience.lateMs();
     if (flight.ballots && !ask.late) {
-      record(ask.replica, ask.worker).note(ask.verify, now - ask.sentAt > patience.slowMs(), late);
+      record(ask.replica, ask.worker).note(ask.verify, late);
     }
     if (late) {
       blame(ask, now);
@@ -328,7 +340,7 @@ public final class BatchCertifier<B> {
       if (isAwaited(ask) && now - ask.sentAt > patience.lateMs()) {
         ask.late = true;
         if (flight.ballots) {
-          record(ask.replica, ask.worker).note(ask.verify, true, true);
+          record(ask.replica, ask.worker).note(ask.verify, true);
         }
         flight.wereLate.add(record(ask.replica, ask.worker));
         flight.signed.put(record(ask.replica, ask.worker), false);
@@ -391,11 +403,13 @@ public final class BatchCertifier<B> {
     }
     // None of its workers has shown that it is alive, so it gets a place only for a likely one.
     int next = freeWorker(flight, replica, true);
-    return missing == 1 && next >= 0 && record(replica, next).isQuick();
+    return missing == 1 && next >= 0 && isTrusted(flight, record(replica, next));
   }
 
   private void askToStore(Flight<B> flight, int replica, int worker, long now) {
-    boolean trial = replica != self && record(replica, worker).takesTrial(now, patience.lateMs());
+    WorkerRecord record = record(replica, worker);
+    boolean trial =
+        replica != self && !isTrusted(flight, record) && record.takesTrial(now, patience.lateMs());
     send(flight, replica, worker, trial, now).isTrial = trial;
   }
 
@@ -443,9 +457,13 @@ public final class BatchCertifier<B> {
       return -2;
     }
     int worker = freeWorker(flight, replica, true);
-    int rank = worker < 0 ? Integer.MAX_VALUE : record(replica, worker).rank();
-    if (worker >= 0 && flight.preferred.contains(replica) && record(replica, worker).keepsUp()) {
-      rank = missing(flight, replica) == 0 ? 0 : rank;
+    if (worker < 0) {
+      return Integer.MAX_VALUE;
+    }
+    WorkerRecord record = record(replica, worker);
+    int rank = missing(flight, replica) == 0 && isTrusted(flight, record) ? 0 : record.rank();
+    if (flight.acks[replica] == null && isAway(replica, now)) {
+      return AWAY_RANK + rank;
     }
     if (rank == 0 && flight.acks[replica] != null) {
       return -1;
@@ -468,7 +486,7 @@ public final class BatchCertifier<B> {
       WorkerRecord record = record(replica, worker);
       Boolean signed = flight.signed.get(record);
       int byThisBatch = !searching ? 0 : signed == null ? 1 : signed ? 0 : 2;
-      int doubt = 2 * byThisBatch + (record.isQuick() ? 0 : 1);
+      int doubt = 2 * byThisBatch + (isTrusted(flight, record) ? 0 : 1);
       if (doubt < leastDoubt && isFree(flight, replica, worker, verify)) {
         best = worker;
         leastDoubt = doubt;

@@ -12,6 +12,7 @@ final class OwedAcks {
   private static final int MOST = 32;
 
   private final Deque<Long> askedAt = new ArrayDeque<>();
+  private boolean refused;
 
   void asked(long now) {
     if (askedAt.size() < MOST) {
@@ -21,6 +22,16 @@ final class OwedAcks {
 
   void signed(long wasAskedAt) {
     askedAt.removeIf(at -> at <= wasAskedAt);
+    refused = false;
+  }
+
+  void refused() {
+    refused = true;
+  }
+
+  /** Whether its last answer was no ack, or it has been silent since that time. */
+  boolean isAwaySince(long time) {
+    return refused || isSilentSince(time);
   }
 
   boolean isSilentSince(long time) {

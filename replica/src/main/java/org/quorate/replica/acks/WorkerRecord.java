@@ -23,17 +23,17 @@ final class WorkerRecord {
 
   private static final double MOST_VERIFY_MS = 2000;
 
-  /** Each verification weighs this much in the share of slow ones. */
+  /** Each verification weighs this much in the share of late ones. */
   private static final double WEIGHT = 1.0 / 16;
 
-  private static final double MOST_SLOW_SHARE = 1.0 / 3;
+  private static final double MOST_LATE_SHARE = 1.0 / 3;
 
   private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
   private final RunningMedian verifyMs = new RunningMedian(1, 1.125, MOST_VERIFY_MS);
   private int trialsLeft;
   private int prompt;
   private boolean wasSlow;
-  private double slowShare;
+  private double lateShare;
   private boolean lastWasLate;
   private long struckAt = Long.MIN_VALUE;
 
@@ -55,24 +55,24 @@ final class WorkerRecord {
   }
 
   /**
-   * Whether it is answering, and mostly verifies promptly. On a busy board every worker is slow now
+   * Whether it is answering, and mostly verifies in time. On a busy board every worker is slow now
    * and then, so few are quick at one moment, while all that are healthy keep up.
    */
   boolean keepsUp() {
-    return isQuick() || (!lastWasLate && slowShare <= MOST_SLOW_SHARE);
+    return isQuick() || (!lastWasLate && lateShare <= MOST_LATE_SHARE);
   }
 
   /** Call it once for each request: at its answer, or when that becomes late. */
-  void note(boolean verifying, boolean slow, boolean late) {
+  void note(boolean verifying, boolean late) {
     lastWasLate = late;
     if (verifying) {
-      slowShare += WEIGHT * ((slow || late ? 1 : 0) - slowShare);
+      lateShare += WEIGHT * ((late ? 1 : 0) - lateShare);
     }
   }
 
   /** It gave a false signature, however promptly. */
   void disown() {
-    slowShare = 1;
+    lateShare = 1;
   }
 
   /** Lower is better: 0 for a quick worker. */
