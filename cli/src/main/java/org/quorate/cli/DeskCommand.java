@@ -14,6 +14,7 @@ import org.quorate.desk.BookJournal;
 import org.quorate.desk.DeskService;
 import org.quorate.desk.Staff;
 import org.quorate.desk.StaffStore;
+import org.quorate.desk.prepare.DeskFolder;
 import org.quorate.election.ElectionFolder;
 import org.quorate.mail.MailServer;
 import org.quorate.mail.Messages;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "desk",
     description = "Registrar: prepare an election and run its help desk, in a browser.",
-    subcommands = {DeskPrepareCommand.class, DeskCommand.Serve.class},
+    subcommands = {DeskRunCommand.class, DeskPrepareCommand.class, DeskCommand.Serve.class},
     footer = {"%nExample:", "  quorate desk add ann --secret roll.secret"})
 final class DeskCommand {
   /** Release 0.6.0 could not read the desk's file once this one has opened it. */
@@ -41,11 +42,12 @@ final class DeskCommand {
 
   static final class BookOptions {
     @Option(
-        names = "--secret",
+        names = {"--secret", "--desk"},
         required = true,
         paramLabel = "FILE",
-        description = "The registrar's private file. The staff are kept beside it.")
-    private Path secret;
+        description =
+            "The registrar's private file, beside which the staff are kept. Or the folder of `desk run`.")
+    private Path given;
 
     @Option(
         names = "--election",
@@ -60,6 +62,7 @@ final class DeskCommand {
 
     /** Returns why the authorities lack the latest staff, or nothing. */
     String use(Use use) throws IOException {
+      Path secret = Files.isDirectory(given) ? DeskFolder.staffIn(given) : given;
       // `desk prepare` has staff before it has a secret.
       boolean isEarly = !Files.exists(secret) && Files.exists(StaffStore.beside(secret));
       Path real = isEarly ? secret : secret.toRealPath();
@@ -216,7 +219,7 @@ final class DeskCommand {
         if (book.staff().isEmpty()) {
           desk.warn().accept("nobody can sign in yet. Run `quorate desk add NAME`.");
         }
-        shutdown.await(service);
+        shutdown.await("The help desk is at " + service.address());
         return 0;
       }
     }

@@ -16,7 +16,7 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options and the life cycle that {@code desk serve} and {@code desk prepare} share. */
+/** The options and the life cycle that the desk's commands share. */
 final class DeskOptions {
   static final class PortalOptions {
     @Option(
@@ -66,7 +66,7 @@ final class DeskOptions {
     private final CompletableFuture<Boolean> asked = new CompletableFuture<>();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-    void await(DeskService service) {
+    void await(String news) {
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
@@ -74,7 +74,7 @@ final class DeskOptions {
                     asked.complete(true);
                     closed.completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
                   }));
-      System.out.println("The help desk is at " + service.address());
+      System.out.println(news);
       asked.join();
     }
 
@@ -144,10 +144,7 @@ final class DeskOptions {
         membersUrl == null
             ? null
             : new DeskService.ForMembers(
-                socket(
-                    Objects.requireNonNullElse(
-                        membersListen,
-                        "127.0.0.1:" + (membersUrl.getPort() < 0 ? 8101 : membersUrl.getPort()))),
+                socket(membersListen, membersUrl, 8101),
                 membersUrl,
                 portal == null
                     ? null
@@ -159,13 +156,20 @@ final class DeskOptions {
         sentLog);
   }
 
-  private static void requireOrigin(String option, @Nullable URI address) {
+  static void requireOrigin(String option, @Nullable URI address) {
     Require.that(
         address == null
             || address
                 .toString()
                 .matches("(https://[^/?#@]+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?)/?"),
         "give " + option + " as in https://help.example.org/, with no path.");
+  }
+
+  /** Where to listen for a public address, if that was not given. */
+  static InetSocketAddress socket(@Nullable String given, URI address, int usualPort) {
+    return socket(
+        Objects.requireNonNullElse(
+            given, "127.0.0.1:" + (address.getPort() < 0 ? usualPort : address.getPort())));
   }
 
   private static InetSocketAddress socket(String address) {

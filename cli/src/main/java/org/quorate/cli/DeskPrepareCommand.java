@@ -90,7 +90,7 @@ final class DeskPrepareCommand implements Callable<Integer> {
       if (book.staff().isEmpty()) {
         DeskCommand.addTo(book, "organiser", Staff.Role.ORGANISER, null);
       }
-      shutdown.await(service);
+      shutdown.await("The help desk is at " + service.address());
       return 0;
     }
   }

@@ -26,7 +26,9 @@ record DeskWords(Locale language, Map<String, String> all) {
   private static DeskWords load(String tag) {
     Properties words = new Properties();
     try {
-      words.load(new StringReader(resource("desk." + tag + ".properties")));
+      for (String part : List.of("desk", "votes")) {
+        words.load(new StringReader(resource(part + "." + tag + ".properties")));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -14,6 +14,8 @@ import org.quorate.desk.prepare.ElectionDraft;
 import org.quorate.desk.prepare.ElectionForm;
 import org.quorate.desk.prepare.FormSetting;
 import org.quorate.desk.prepare.OrganiserSteps;
+import org.quorate.desk.prepare.UsualOrganisations;
+import org.quorate.election.standing.Organisation;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.registrar.DeskRefusal;
 
@@ -48,7 +50,7 @@ record ElectionFormPages(OrganiserSteps work) {
           Map.of(
               "list", list,
               "title", call.words.get(list + "_list"),
-              "about", call.words.get(list + "_about"),
+              "about", call.words.get(list + (isSeated(list) ? "_hosts" : "_about")),
               "item", call.words.get(list),
               "add", call.words.get(list + "_add"),
               "hasOptions", list.equals("question"),
@@ -57,6 +59,10 @@ record ElectionFormPages(OrganiserSteps work) {
     call.model.put("lists", lists);
     fill(call, form.contents());
     call.show(status, "prepare_election");
+  }
+
+  private boolean isSeated(String list) {
+    return list.equals("authority") && work.settings.isOneOfMany();
   }
 
   void showText(PageCall call, int status) throws IOException {
@@ -85,7 +91,7 @@ record ElectionFormPages(OrganiserSteps work) {
         "fault", Files.exists(work.folder.electionFile) ? work.folder.fault().orElse("") : "");
   }
 
-  private static List<Map<String, Object>> tables(
+  private List<Map<String, Object>> tables(
       DeskWords words, List<ElectionForm.Table> tables, Map<String, String> typed) {
     List<Map<String, Object>> all = new ArrayList<>();
     for (ElectionForm.Table table : tables) {
@@ -100,7 +106,7 @@ record ElectionFormPages(OrganiserSteps work) {
   }
 
   /** A rare setting is folded away only while it is not set. */
-  private static Map<String, Object> fields(
+  private Map<String, Object> fields(
       DeskWords words, List<ElectionForm.Field> fields, Map<String, String> typed) {
     List<Map<String, Object>> usual = new ArrayList<>();
     List<Map<String, Object>> rare = new ArrayList<>();
@@ -111,10 +117,12 @@ record ElectionFormPages(OrganiserSteps work) {
     return Map.of("usual", usual, "rare", rare, "hasRare", !rare.isEmpty());
   }
 
-  private static Map<String, Object> field(
-      DeskWords words, ElectionForm.Field field, String value) {
+  private Map<String, Object> field(DeskWords words, ElectionForm.Field field, String value) {
     FormSetting setting = field.setting();
-    FormSetting.Type type = setting.type();
+    UsualOrganisations usual = setting.isHost() ? work.settings.usual() : null;
+    FormSetting.Type type = usual == null ? setting.type() : FormSetting.Type.CHOICE;
+    Stream<String> choices =
+        usual == null ? setting.choices().stream() : usual.all().stream().map(Organisation::line);
     boolean hasLines =
         type == FormSetting.Type.PROSE || type == FormSetting.Type.LINES || value.contains("\n");
     String control =
@@ -129,7 +137,7 @@ record ElectionFormPages(OrganiserSteps work) {
         "isPlace",
         !field.name().equals(setting.name()),
         "label",
-        words.get("setting_" + setting.name()),
+        words.get(usual == null ? "setting_" + setting.name() : "organisation"),
         "setting",
         setting.name(),
         "language",
@@ -143,7 +151,19 @@ record ElectionFormPages(OrganiserSteps work) {
         "isPicture",
         type == FormSetting.Type.PICTURE,
         "choices",
-        Stream.concat(Stream.of(value, ""), setting.choices().stream()).distinct().toList());
+        Stream.concat(Stream.of(value, ""), choices)
+            .distinct()
+            .map(one -> Map.of("value", one, "label", usual == null ? one : nameIn(one)))
+            .toList());
+  }
+
+  private static String nameIn(String line) {
+    try {
+      Organisation host = Organisation.parse(line);
+      return host.name() + " (" + host.address() + ")";
+    } catch (IllegalArgumentException noLine) {
+      return line;
+    }
   }
 
   private static boolean isCurrent(PageCall call, String shown) {

@@ -15,7 +15,7 @@ final class KeptTyping {
   /** In each form, the name of her to whom it was shown. It outlasts her sign-in. */
   static final String TYPIST = "typist";
 
-  private record Kept(String typist, String page, Map<String, String> fields) {}
+  private record Kept(String typist, String base, String page, Map<String, String> fields) {}
 
   private final RecentValues<Kept> forms;
 
@@ -29,7 +29,7 @@ final class KeptTyping {
     Map<String, String> fields = new LinkedHashMap<>(call.fields());
     forms.put(
         key,
-        new Kept(typist, pageOf(call), fields),
+        new Kept(typist, call.base, pageOf(call), fields),
         fields.toString().length() + 100L * fields.size());
     return key;
   }
@@ -40,21 +40,22 @@ final class KeptTyping {
       case "/correct", "/new-code" -> "/member";
       case "/approve", "/decline" -> "/approvals";
       case "/staff", "/staff/remove" -> "/staff";
-      case String path when path.matches("/add|/prepare/[a-z]+") -> path;
+      case String path when path.matches("/add|/votes|/organisations|/prepare/[a-z]+") -> path;
       default -> "/";
     };
   }
 
   /** The address of that page, with her typing in it. */
   String addressOf(String key, String name) {
-    return find(key, name).map(kept -> kept.page + "?" + FIELD + "=" + key).orElse("/");
+    return find(key, name).map(kept -> kept.base + kept.page + "?" + FIELD + "=" + key).orElse("/");
   }
 
   /**
    * Gives a request for such an address the fields. They only fill the page, and change nothing.
    */
   boolean restore(PageCall call, String name) {
-    Optional<Kept> kept = call.isPost() ? Optional.empty() : find(call.field(FIELD), name);
+    Optional<Kept> kept =
+        find(call.field(FIELD), name).filter(form -> !call.isPost() && form.base.equals(call.base));
     kept.ifPresent(form -> call.addFields(form.fields));
     return kept.isPresent();
   }

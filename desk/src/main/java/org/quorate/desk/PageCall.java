@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.base.Require;
 import org.quorate.group.Entropy;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.registrar.DeskRefusal;
 
 /** One request for a page, and its answer. */
@@ -52,7 +50,21 @@ final class PageCall {
       Pattern.compile(
           "token|once|typed|typist|seen|action|add|proposal|shown\\w*|lang|news|password");
 
+  /** The start of an address that is one vote's, at a desk of many. The rest are the desk's own. */
+  private static final String OF_A_VOTE =
+      "/(?!(?:votes|organisations|staff|sign-out|desk\\.css)\\b)";
+
+  /** Users' text cannot hold this, since its quotes are escaped. */
+  private static final Pattern LINK =
+      Pattern.compile("((?:href|action|src)=\")(?=" + OF_A_VOTE + ")");
+
   final DeskWords words;
+
+  /**
+   * Where its vote's pages are, at a desk of many, and otherwise empty. Pages do not know of it: it
+   * is taken off {@link #path}, and put before their links and redirects.
+   */
+  final String base;
 
   /** What the page's template is filled from. */
   final Map<String, Object> model = new HashMap<>();
@@ -66,10 +78,8 @@ final class PageCall {
 
   /** {@code isSecure} is whether the browser uses TLS, which a proxy may end. */
   PageCall(
-      HttpExchange exchange,
-      boolean isSecure,
-      Map<String, String> fields,
-      Optional<Definition> election) {
+      HttpExchange exchange, boolean isSecure, Map<String, String> fields, WebFront.Pages pages) {
+    base = pages.baseOf(exchange.getRequestURI().getRawPath());
     this.isSecure = isSecure;
     this.exchange = exchange;
     this.fields = fields;
@@ -89,7 +99,7 @@ final class PageCall {
         !isPost() && path().matches("/[a-z]+(/[a-z]+)?|/") && !path().equals(Portal.RETURN_PATH);
     linkLanguagesTo(loadsAgain ? path() : "/", loadsAgain ? query : "");
     model.put("lang", words.language().toLanguageTag());
-    model.put("election", election.map(words::title).orElse("Quorate"));
+    model.put("election", pages.election().map(words::title).orElse("Quorate"));
     model.put(
         "languages",
         DeskWords.LANGUAGES.stream()
@@ -161,7 +171,7 @@ final class PageCall {
       }
     }
     return DigestUtils.sha256Hex(
-        Json.MAPPER.writeValueAsBytes(List.of(path(), new TreeMap<>(fields), contents)));
+        Json.MAPPER.writeValueAsBytes(List.of(base + path(), new TreeMap<>(fields), contents)));
   }
 
   boolean isPost() {
@@ -169,7 +179,7 @@ final class PageCall {
   }
 
   String path() {
-    return exchange.getRequestURI().getRawPath();
+    return exchange.getRequestURI().getRawPath().substring(base.length());
   }
 
   boolean isHead() {
@@ -249,7 +259,9 @@ final class PageCall {
     List<String> unsaved = isUnsaved || wasRefused ? typingMissingFrom(content) : List.of();
     model.put("unsaved", unsaved);
     model.put("hasUnsaved", !unsaved.isEmpty());
-    answer(PageAnswer.of(exchange, status, "text/html", render("frame")));
+    answer(
+        PageAnswer.of(
+            exchange, status, "text/html", LINK.matcher(render("frame")).replaceAll("$1" + base)));
   }
 
   /** Says that the fields were not saved, as a refusal does. */
@@ -312,7 +324,9 @@ final class PageCall {
   }
 
   void redirect(String path) throws IOException {
-    exchange.getResponseHeaders().set("Location", path);
+    exchange
+        .getResponseHeaders()
+        .set("Location", path.replaceFirst("^(?=" + OF_A_VOTE + ")", base));
     answer(PageAnswer.of(exchange, 303, "text/plain", ""));
   }
 

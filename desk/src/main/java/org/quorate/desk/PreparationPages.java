@@ -21,6 +21,7 @@ import org.quorate.desk.prepare.OfficeFolder;
 import org.quorate.desk.prepare.OrganiserSteps;
 import org.quorate.desk.prepare.OrganiserSteps.LettersFor;
 import org.quorate.desk.prepare.OrganiserSteps.Step;
+import org.quorate.desk.prepare.RunOff;
 import org.quorate.election.standing.OrganiserKey;
 import org.quorate.mail.CodeDeliveries;
 import org.quorate.mail.CodeDeliveries.Route;
@@ -265,6 +266,7 @@ final class PreparationPages {
 
   private void fill(PageCall call, String page) throws IOException {
     Map<String, Object> model = call.model;
+    model.put("servesSite", work.settings.isOneOfMany());
     model.put("site", work.settings.site().toString());
     model.put("siteFolder", folder.site.toAbsolutePath().normalize().toString());
     switch (page) {
@@ -279,10 +281,21 @@ final class PreparationPages {
       case "result" -> {
         model.put("results", files.links("result"));
         model.put("hasResult", !files.links("result").isEmpty());
+        List<RunOff> runOffs = work.settings.isOneOfMany() ? work.next().runOffs() : List.of();
+        model.put("runOffs", runOffs.stream().map(PreparationPages::row).toList());
+        model.put("hasRunOffs", !runOffs.isEmpty());
         model.put("canClose", Files.exists(folder.officerKeys));
       }
       default -> fillSetUp(call);
     }
+  }
+
+  private static Map<String, Object> row(RunOff runOff) {
+    return Map.of(
+        "number", runOff.question().number(),
+        "text", runOff.question().text(),
+        "options", String.join(", ", runOff.names()),
+        "isNeeded", runOff.isNeeded());
   }
 
   private void fillCodes(PageCall call) throws IOException {

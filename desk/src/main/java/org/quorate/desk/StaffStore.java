@@ -129,6 +129,9 @@ public final class StaffStore implements AutoCloseable {
   private final Database database;
   private final InstantSource clock;
 
+  /** The book that lists the staff. */
+  private volatile StaffStore staffList = this;
+
   public static Path beside(Path secret) {
     return Path.of(secret + ".desk");
   }
@@ -172,6 +175,11 @@ public final class StaffStore implements AutoCloseable {
         });
   }
 
+  /** Makes this the book of one vote at a desk of many, whose staff are in the desk's own. */
+  void takeStaffFrom(StaffStore desk) {
+    staffList = desk;
+  }
+
   /** Gives her this password. Her role and limit stay as they were, unless they are given. */
   public synchronized Staff add(
       String by, String name, String password, @Nullable Role role, @Nullable Integer limit)
@@ -212,15 +220,25 @@ public final class StaffStore implements AutoCloseable {
 
   /** Whether whoever last asked about this member under this name has stayed on the staff since. */
   synchronized boolean hasStayed(String name, String member) throws IOException {
+    String order = staffList.equals(this) ? "number" : "millis";
     long asked =
         database.number(
-            "SELECT coalesce(max(number), 0) FROM log WHERE act IN ('ASK_CORRECTION', 'ASK_ADDITION') AND member = ? AND who = ? AND outcome IN ('BEGUN', 'DONE')",
+            "SELECT coalesce(max("
+                + order
+                + "), 0) FROM log WHERE act IN ('ASK_CORRECTION', 'ASK_ADDITION') AND member = ? AND who = ? AND outcome IN ('BEGUN', 'DONE')",
             member,
             name);
+    return staffList.hasStayedSince(name, order, asked);
+  }
+
+  private synchronized boolean hasStayedSince(String name, String order, long asked)
+      throws IOException {
     // Format 1 has the removed name under "who".
     long removed =
         database.number(
-            "SELECT coalesce(max(number), 0) FROM log WHERE act = 'REMOVE_STAFF' AND iif(member = '', who, member) = ?",
+            "SELECT coalesce(max("
+                + order
+                + "), 0) FROM log WHERE act = 'REMOVE_STAFF' AND iif(member = '', who, member) = ?",
             Staff.plain(name));
     return find(name).isPresent() && removed <= asked;
   }

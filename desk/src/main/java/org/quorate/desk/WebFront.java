@@ -43,6 +43,11 @@ final class WebFront implements AutoCloseable {
 
     /** For the pages' title. Empty while it is being prepared. */
     Optional<Definition> election();
+
+    /** The {@link PageCall#base} of a request's path. */
+    default String baseOf(String path) {
+      return "";
+    }
   }
 
   private final HttpServer server;
@@ -65,6 +70,16 @@ final class WebFront implements AutoCloseable {
       Pages pages)
       throws IOException {
     this.reachedAt = reachedAt;
+    secure = certificate != null;
+    server = bind(address, certificate);
+    server.setExecutor(threads);
+    server.createContext("/", exchange -> handle(exchange, pages));
+    server.start();
+  }
+
+  /** A server that has not been started. */
+  static HttpServer bind(InetSocketAddress address, @Nullable PublicCertificate certificate)
+      throws IOException {
     Require.that(
         !address.isUnresolved(), address.getHostString() + " is no address of this machine.");
     Require.that(
@@ -79,19 +94,14 @@ final class WebFront implements AutoCloseable {
             "jdk.httpserver.maxConnections",
             "1000")
         .forEach(System.getProperties()::putIfAbsent);
-    secure = certificate != null;
     try {
-      server =
-          certificate == null ? HttpServer.create(address, 256) : withTls(address, certificate);
+      return certificate == null ? HttpServer.create(address, 256) : withTls(address, certificate);
     } catch (BindException e) {
       throw new IOException(
           "cannot listen at %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), e.getMessage()),
           e);
     }
-    server.setExecutor(threads);
-    server.createContext("/", exchange -> handle(exchange, pages));
-    server.start();
   }
 
   /**
@@ -181,7 +191,7 @@ final class WebFront implements AutoCloseable {
       return;
     }
     try {
-      pages.serve(new PageCall(exchange, browserHasTls(), fields, pages.election()));
+      pages.serve(new PageCall(exchange, browserHasTls(), fields, pages));
     } catch (IOException | RuntimeException e) {
       LOG.warn("a page failed", e);
       if (exchange.getResponseCode() < 0) {

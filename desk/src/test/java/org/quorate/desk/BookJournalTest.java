@@ -117,12 +117,12 @@ class BookJournalTest {
     };
   }
 
-  private static WebFront serve(StaffPages pages) throws IOException {
+  private static WebFront serve(SignInPages pages) throws IOException {
     return new WebFront(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, pages);
   }
 
   private WebFront serve(StaffStore book) throws IOException {
-    return serve(new StaffPages(book, journal(book.secret), () -> roll.now));
+    return serve(new SignInPages(book, journal(book.secret), () -> roll.now, new StaffPages()));
   }
 
   private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
@@ -257,13 +257,13 @@ class BookJournalTest {
               new Messages(definition, List.of(), Messages.Kind.CODE, List.of(), ""),
               OpenRoll.SITE,
               live.headings());
-      StaffPages pages = new StaffPages(book, journal(secret), () -> roll.now);
+      StaffPages pages = new StaffPages();
       pages.members =
           new StaffPages.AboutMembers(
               new ClerkPages(
                   new ClerkActions(live, book, mails, definition::closes), new FormSeal()),
               new OfficerPages(live, book, Optional::empty, () -> SentLog.Counts.NONE));
-      try (WebFront front = serve(pages)) {
+      try (WebFront front = serve(new SignInPages(book, journal(secret), () -> roll.now, pages))) {
         var overview = HttpRequest.newBuilder(front.address().resolve("/overview"));
         assertEquals(303, signIn(front, "carl").statusCode());
         roll.stopAuthorities();

@@ -107,7 +107,7 @@ final class OfficeDesk implements AutoCloseable {
     return text.toString();
   }
 
-  /** As {@link DeskService} does, but it follows the board only when a test tells it to. */
+  /** As {@link VoteDesk} does, but it follows the board only when a test tells it to. */
   private void start() throws Exception {
     OfficeFolder folder = new OfficeFolder(office, office.resolve("site"));
     opened.push(folder::close);
@@ -117,7 +117,7 @@ final class OfficeDesk implements AutoCloseable {
     BookJournal journal = new BookJournal(folder.secret, () -> roll.now, _ -> {});
     journal.use(desk);
     opened.push(journal::level);
-    StaffPages pages = new StaffPages(book, journal, () -> roll.now);
+    StaffPages pages = new StaffPages();
     MailServer smtp = new MailServer(relay.address(), "vote@example.org", null, null);
     OrganiserSteps.HelpDeskOpener opener =
         messages -> {
@@ -138,7 +138,11 @@ final class OfficeDesk implements AutoCloseable {
             opener);
     opened.push(steps::close);
     pages.preparation = new PreparationPages(steps, book, () -> roll.now, pages::voting);
-    front = new WebFront(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, pages);
+    front =
+        new WebFront(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            new SignInPages(book, journal, () -> roll.now, pages));
     opened.push(front::close);
     live.refresh();
     for (Tab tab : List.of(organiser, olive)) {

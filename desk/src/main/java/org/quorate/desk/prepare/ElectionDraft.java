@@ -52,6 +52,13 @@ public final class ElectionDraft {
    * offer it as authorities as that board allows. An even number would withstand no more failures.
    */
   public static ElectionDraft among(List<Organisation> usual) {
+    ElectionDraft draft = new ElectionDraft(tree("version = 1\n[[question]]\n"));
+    draft.seat(usual);
+    return draft;
+  }
+
+  /** The authorities that {@link #among} takes. */
+  public static List<Organisation> authoritiesAmong(List<Organisation> usual) {
     List<Organisation> replicas = usual.stream().filter(Organisation::isReplica).toList();
     List<Organisation> offering = usual.stream().filter(Organisation::isAuthority).toList();
     int count = 1;
@@ -59,12 +66,23 @@ public final class ElectionDraft {
         && NewThreshold.replicasNeeded((count + 2) / 2 + 1) <= replicas.size()) {
       count += 2;
     }
-    ObjectNode top = tree("version = 1\n[[question]]\n");
-    offering.stream()
-        .limit(count)
+    return offering.stream().limit(count).toList();
+  }
+
+  /** Puts these in place of its organisations, as {@link #among} does. */
+  void seat(List<Organisation> usual) {
+    top.remove(List.of("authority", "replica"));
+    authoritiesAmong(usual)
         .forEach(one -> top.withArrayProperty("authority").addObject().put(HOST, one.line()));
-    replicas.forEach(one -> top.withArrayProperty("replica").addObject().put(HOST, one.line()));
-    return new ElectionDraft(top);
+    usual.stream()
+        .filter(Organisation::isReplica)
+        .forEach(one -> top.withArrayProperty("replica").addObject().put(HOST, one.line()));
+  }
+
+  /** In its first language, or empty. */
+  public String title() {
+    JsonNode title = top.path("title");
+    return (title.isObject() ? title.valueStream().findFirst().orElse(title) : title).asString("");
   }
 
   /** Whether its organisations are standing services. */

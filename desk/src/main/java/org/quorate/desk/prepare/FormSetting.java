@@ -102,6 +102,10 @@ public record FormSetting(String name, Type type, boolean isRare, List<String> c
         .toList();
   }
 
+  public boolean isHost() {
+    return name.equals(ElectionDraft.HOST);
+  }
+
   boolean isTranslated() {
     return type == Type.WORDS || type == Type.PROSE;
   }

@@ -31,6 +31,12 @@ import org.quorate.voter.site.Picture;
  * take, and they alone say how far the election has come, so the desk can be killed at any time.
  */
 public final class OfficeFolder implements AutoCloseable {
+  static final String ELECTION_FILE = "election.toml";
+  static final String ASKING = "election.pending";
+  static final String PICTURES = "pictures";
+  private static final String CODES = "codes.csv";
+  private static final String SENT_LOG = "mail.sent";
+
   public final Path electionFile;
   public final Path election;
   public final Path secret;
@@ -68,11 +74,11 @@ public final class OfficeFolder implements AutoCloseable {
     ElectionFolder.requireOutside(site, dir);
     folder = DataFolder.open(dir.toAbsolutePath().normalize());
     this.site = site;
-    electionFile = folder.resolve("election.toml");
+    electionFile = folder.resolve(ELECTION_FILE);
     election = folder.resolve("election");
     secret = folder.resolve("roll.secret");
-    codes = folder.resolve("codes.csv");
-    sentLog = folder.resolve("mail.sent");
+    codes = folder.resolve(CODES);
+    sentLog = folder.resolve(SENT_LOG);
     letters = folder.resolve("letters");
     lettersLog = SentCodes.lettersBeside(sentLog);
     preview = folder.resolve("preview");
@@ -118,6 +124,19 @@ public final class OfficeFolder implements AutoCloseable {
     return Files.exists(site.resolve("result"));
   }
 
+  /** Whether the vote in this folder has begun to send its codes, or no longer has them. */
+  static boolean hasSentAny(Path dir) {
+    Path log = dir.resolve(SENT_LOG);
+    return Files.exists(log)
+        || Files.exists(SentCodes.lettersBeside(log))
+        || !Files.exists(dir.resolve(CODES));
+  }
+
+  /** Whether the election file's counts are those of the list. */
+  public boolean isCounted() {
+    return !Files.exists(uncounted);
+  }
+
   /** Whether a set-up has ever been started. */
   public boolean hasInvited() {
     return Files.exists(Path.of(coordinators + ".coordinator", "seats.json"));
@@ -139,6 +158,15 @@ public final class OfficeFolder implements AutoCloseable {
 
   void noteUnsigned() throws IOException {
     PendingFile.delete(signed);
+  }
+
+  /** Whether the desk is to go on asking the organisations after a restart. */
+  void noteAsking(boolean isAsking) throws IOException {
+    if (isAsking) {
+      PendingFile.replace(folder.resolve(ASKING), new byte[0]);
+    } else {
+      PendingFile.delete(folder.resolve(ASKING));
+    }
   }
 
   void noteCounted(boolean isCounted) throws IOException {
@@ -194,7 +222,7 @@ public final class OfficeFolder implements AutoCloseable {
 
   /** The same, but a list that has not passed its check comes first. */
   public Optional<String> faultWithList() throws IOException {
-    return Files.exists(uncounted) && !codesAreOut()
+    return !isCounted() && !codesAreOut()
         ? Optional.of("the member list has not passed its check. Check it on page 1.")
         : fault();
   }
@@ -211,7 +239,7 @@ public final class OfficeFolder implements AutoCloseable {
   /** Keeps an uploaded picture, and returns its path from the election file. */
   public String keepPicture(Path upload) throws IOException {
     Picture picture = Picture.read(upload);
-    String name = "pictures/" + Path.of(picture.name()).getFileName();
+    String name = PICTURES + "/" + Path.of(picture.name()).getFileName();
     PendingFile.replace(folder.resolve(name), picture.bytes());
     return name;
   }

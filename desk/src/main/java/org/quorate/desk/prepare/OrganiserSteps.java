@@ -73,13 +73,30 @@ public final class OrganiserSteps implements AutoCloseable {
    * @param address where the parties of the set-up reach this machine, if any are invited
    * @param key signs her requests to standing services, if she asks any
    * @param site the voting page's address
+   * @param usual her organisations, at a desk of many votes
    */
   public record Settings(
       @Nullable String address,
       @Nullable OrganiserKey key,
       URI site,
       MailServer smtp,
-      Map<Kind, List<Path>> templates) {}
+      Map<Kind, List<Path>> templates,
+      @Nullable UsualOrganisations usual) {
+    /** For a desk of one election. */
+    public Settings(
+        @Nullable String address,
+        @Nullable OrganiserKey key,
+        URI site,
+        MailServer smtp,
+        Map<Kind, List<Path>> templates) {
+      this(address, key, site, smtp, templates, null);
+    }
+
+    /** Such a desk serves the site itself, so it makes the codes as soon as the set-up ends. */
+    public boolean isOneOfMany() {
+      return usual != null;
+    }
+  }
 
   /** Opens the pages about members, given the mail that carries a code. */
   public interface HelpDeskOpener {
@@ -100,6 +117,7 @@ public final class OrganiserSteps implements AutoCloseable {
   private volatile @Nullable CodeRecords records;
   private volatile @Nullable LetterSources letters;
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
+  private volatile boolean isClosing;
   private volatile String previewed = "";
   private volatile Map<String, Invitation> invitations = Map.of();
   private volatile List<HostedSetUp.Standing> standings = List.of();
@@ -131,7 +149,7 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   private synchronized DeskJob start(Step step, DeskJob.Work work) {
-    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+    DeskRefusal.unless(running().isEmpty() && !isClosing, DeskRefusal.Reason.BUSY);
     return startBeside(step, work);
   }
 
@@ -191,7 +209,8 @@ public final class OrganiserSteps implements AutoCloseable {
     return count();
   }
 
-  private DeskJob count() throws IOException {
+  /** Checks the list as it is. */
+  public synchronized DeskJob count() throws IOException {
     MemberList list = folder.requireMembers();
     ListColumns columns = folder.draft().columns();
     jobs.clear();
@@ -352,15 +371,29 @@ public final class OrganiserSteps implements AutoCloseable {
       folder.noteUnsigned();
       jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
     }
+    folder.noteAsking(settings.isOneOfMany());
     return start(
         Step.COORDINATE,
-        job ->
-            HostedSetUp.run(
-                papers,
-                key,
-                isFixed ? keeping(job) : job,
-                now -> standings = now,
-                _ -> folder.noteSigned(text)));
+        job -> {
+          try {
+            var _ =
+                HostedSetUp.run(
+                    papers,
+                    key,
+                    isFixed ? keeping(job) : job,
+                    now -> standings = now,
+                    _ -> folder.noteSigned(text));
+            if (settings.isOneOfMany()) {
+              issueCodes(job);
+            }
+          } finally {
+            // A stop has done its work, and would only cut the write short.
+            var _ = Thread.interrupted();
+            if (!isClosing) {
+              folder.noteAsking(false);
+            }
+          }
+        });
   }
 
   /** Where each host stood in the latest set-up since the desk started. */
@@ -435,15 +468,15 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   public synchronized DeskJob issueCodes() throws IOException {
-    SignedElection signed = signed();
-    return start(
-        Step.ISSUE_CODES,
-        job -> {
-          if (!folder.codesAreOut()) {
-            signed.issueCodes(job);
-          }
-          openToMembers();
-        });
+    var _ = signed();
+    return start(Step.ISSUE_CODES, this::issueCodes);
+  }
+
+  private void issueCodes(DeskJob job) throws IOException {
+    if (!folder.codesAreOut()) {
+      signed().issueCodes(job);
+    }
+    openToMembers();
   }
 
   private void openToMembers() throws IOException {
@@ -500,6 +533,12 @@ public final class OrganiserSteps implements AutoCloseable {
     return open == null ? 1 : open.nextRound();
   }
 
+  /** Fills a new vote's folder from this one. */
+  public NextVote next() {
+    CodeRecords open = records;
+    return new NextVote(folder, open == null ? null : open.desk);
+  }
+
   public DeskJob deleteCodes() {
     return start(Step.DELETE_CODES, job -> signed().deleteCodes(job));
   }
@@ -512,6 +551,12 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
   }
 
+  /** Lets no more steps start, so that the folder can be deleted, unless it is still needed. */
+  public synchronized void retire() throws IOException {
+    requireEditable();
+    isClosing = true;
+  }
+
   /** Every step can be stopped at any time, and goes on when it is started again. */
   public void stop(Duration patience) {
     jobs.values().forEach(DeskJob::stop);
@@ -520,6 +565,7 @@ public final class OrganiserSteps implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosing = true;
     stop(Duration.ofSeconds(20));
   }
 }

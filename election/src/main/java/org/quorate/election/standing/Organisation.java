@@ -15,6 +15,7 @@ import org.quorate.election.SmallFile;
 import org.quorate.group.VerifyingKey;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.DefinitionRules;
 
 /**
@@ -87,6 +88,11 @@ public record Organisation(
     return listed.stream().distinct().toList();
   }
 
+  /** Whether this election's nodes are on standing services. */
+  public static boolean areHosts(Definition definition) {
+    return definition.authority(1).servers().getFirst().contains("/");
+  }
+
   public String line() {
     String roles = (isAuthority ? "a" : "") + (isReplica ? "r" : "");
     String signing = HexFormat.of().formatHex(key.encode());
@@ -111,7 +117,7 @@ public record Organisation(
   }
 
   /** Whether people or machines could take the one for the other. */
-  boolean resembles(Organisation other) {
+  public boolean resembles(Organisation other) {
     return name.equalsIgnoreCase(other.name)
         || address.equalsIgnoreCase(other.address)
         || pin.equals(other.pin)
