@@ -69,6 +69,10 @@ final class OpenVotes implements Closeable {
       return open;
     }
 
+    synchronized boolean isResting() {
+      return desk == null || desk.isResting();
+    }
+
     synchronized void close() {
       desk = null;
       while (!opened.isEmpty()) {
@@ -134,6 +138,10 @@ final class OpenVotes implements Closeable {
     }
   }
 
+  boolean areResting() {
+    return byName.values().stream().allMatch(Vote::isResting);
+  }
+
   List<VoteSummary> summaries() throws IOException {
     return folder.names().stream().map(this::summary).toList();
   }
@@ -144,7 +152,7 @@ final class OpenVotes implements Closeable {
     return vote == null || vote.trouble.isEmpty() ? read : read.damagedBy(vote.trouble);
   }
 
-  /** Refuses one that has codes, or that any organisation may still hold. */
+  /** Refuses one that has codes, or a step under way. */
   void delete(String name) throws IOException {
     Vote vote = vote(name);
     synchronized (vote) {

@@ -175,6 +175,7 @@ final class PreparationPages {
       case MAKE_PREVIEW -> work.makePreview(addressLines(call), deadline());
       case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
           work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
+      case WITHDRAW -> work.withdraw();
       case ISSUE_CODES -> work.issueCodes();
       case SEND_TRIAL -> work.sendTrial(call.field("email"));
       case SEND_CODES -> work.sendCodes(number(call, "rate"));
@@ -390,6 +391,7 @@ final class PreparationPages {
     call.model.put("fault", folder.faultWithList().orElse(""));
     boolean namesHosts = folder.draft().namesHosts();
     OrganiserKey key = work.settings.key();
+    call.model.put("canWithdraw", work.canWithdraw());
     call.model.put("namesHosts", namesHosts);
     call.model.put("organiser", key == null ? "" : key.organiser().line());
     call.model.put(

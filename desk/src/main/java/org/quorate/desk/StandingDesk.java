@@ -22,6 +22,7 @@ public final class StandingDesk implements Closeable {
   /** The newest first. */
   private final Deque<Closeable> opened = new ArrayDeque<>();
 
+  private final OpenVotes votes;
   private final WebFront staff;
   private final SitePort sites;
 
@@ -45,7 +46,7 @@ public final class StandingDesk implements Closeable {
         ports.members() == null,
         "a desk for many votes has no page for lost codes. Leave out --members-url.");
     try {
-      OpenVotes votes = new OpenVotes(folder, book, ports, steps, clock);
+      votes = new OpenVotes(folder, book, ports, steps, clock);
       opened.push(votes);
       sites = new SitePort(folder, sitePort, ports.certificate(), clock);
       opened.push(sites);
@@ -65,6 +66,11 @@ public final class StandingDesk implements Closeable {
   /** Where staff sign in. */
   public URI address() {
     return staff.address();
+  }
+
+  /** Whether it watches no vote's board just now. */
+  public boolean isResting() {
+    return votes.areResting();
   }
 
   public int sitePort() {

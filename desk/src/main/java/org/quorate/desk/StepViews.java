@@ -17,7 +17,7 @@ record StepViews(OrganiserSteps work, StaffStore book, FormSeal seal) {
     return switch (step) {
       case CHECK_LIST -> "members";
       case MAKE_PREVIEW -> "preview";
-      case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER -> "setup";
+      case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER, WITHDRAW -> "setup";
       case ISSUE_CODES, SEND_TRIAL, SEND_CODES, WRITE_LETTERS, SEND_REMINDERS, DELETE_CODES ->
           "codes";
       case CLOSE_EARLY, PUBLISH_RESULT -> "result";
@@ -36,6 +36,7 @@ record StepViews(OrganiserSteps work, StaffStore book, FormSeal seal) {
       case MAKE_PREVIEW -> "preview";
       case COORDINATE -> "election coordinate";
       case JOIN_AS_REGISTRAR, JOIN_AS_OFFICER -> "election join";
+      case WITHDRAW -> "election ask";
       case ISSUE_CODES, DELETE_CODES -> "roll issue";
       case SEND_TRIAL, SEND_CODES -> "mail send";
       case WRITE_LETTERS -> "mail letters";

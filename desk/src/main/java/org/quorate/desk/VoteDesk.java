@@ -209,6 +209,10 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
     }
   }
 
+  synchronized boolean isResting() {
+    return pages.members == null;
+  }
+
   private synchronized void rest() throws IOException {
     pages.members = null;
     Closeable[] all = opened.toArray(Closeable[]::new);

@@ -175,6 +175,12 @@ public final class HostedSetUp {
     }
   }
 
+  /** Whether she has made a request that has not been set up. */
+  public static boolean canWithdraw(Path election) throws IOException {
+    Optional<VoteRequest> sent = sentRequest(election);
+    return sent.isPresent() && !isSigned(election, sent.get());
+  }
+
   private static boolean isSigned(Path election, VoteRequest request) throws IOException {
     return Files.exists(election.resolve(ElectionFolder.MANIFEST))
         && Arrays.equals(ElectionFolder.readManifest(election).definition().salt(), request.id());

@@ -30,6 +30,7 @@ import org.quorate.registrar.DeskRefusal;
 import org.quorate.registrar.RegisterSession;
 import org.quorate.registrar.issue.Links;
 import org.quorate.setup.Coordinator;
+import org.quorate.setup.HostCalls;
 import org.quorate.setup.HostedSetUp;
 import org.quorate.setup.Invitation;
 import org.quorate.setup.Operator;
@@ -50,6 +51,7 @@ public final class OrganiserSteps implements AutoCloseable {
     COORDINATE,
     JOIN_AS_REGISTRAR,
     JOIN_AS_OFFICER,
+    WITHDRAW,
     ISSUE_CODES,
     SEND_TRIAL,
     SEND_CODES,
@@ -351,10 +353,7 @@ public final class OrganiserSteps implements AutoCloseable {
 
   /** Once the codes are out, it only brings the vote to the replicas that still lack it. */
   private DeskJob askHosts() throws IOException {
-    OrganiserKey key = settings.key;
-    if (key == null) {
-      throw new IllegalStateException("to ask hosts, start the desk with --organiser-key.");
-    }
+    OrganiserKey key = key();
     DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
     requireSoundFile();
     boolean isFixed = folder.codesAreOut();
@@ -392,6 +391,42 @@ public final class OrganiserSteps implements AutoCloseable {
             if (!isClosing) {
               folder.noteAsking(false);
             }
+          }
+        });
+  }
+
+  private OrganiserKey key() {
+    if (settings.key == null) {
+      throw new IllegalStateException("to ask hosts, start the desk with --organiser-key.");
+    }
+    return settings.key;
+  }
+
+  /** Whether hosts may hold a request that has not been set up. */
+  public boolean canWithdraw() throws IOException {
+    return !folder.codesAreOut() && HostedSetUp.canWithdraw(folder.election);
+  }
+
+  /** Stops asking the organisations, and has them drop the request. */
+  public synchronized DeskJob withdraw() throws IOException {
+    OrganiserKey key = key();
+    if (running().equals(Optional.of(Step.COORDINATE))) {
+      stop(Duration.ofSeconds(10));
+    }
+    requireEditable();
+    jobs.remove(Step.COORDINATE);
+    standings = List.of();
+    return start(
+        Step.WITHDRAW,
+        _ -> {
+          List<HostCalls.Reply> replies = HostedSetUp.withdraw(folder.election, key);
+          standings =
+              replies.stream()
+                  .map(one -> new HostedSetUp.Standing(one.organisation().name(), one.words()))
+                  .toList();
+          if (replies.stream().anyMatch(one -> one.state() == HostCalls.State.UNKNOWN)) {
+            throw new DeskJob.PartlyDone(
+                "some organisations have not heard. Withdraw again later, or ask anew.");
           }
         });
   }
@@ -551,9 +586,12 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
   }
 
-  /** Lets no more steps start, so that the folder can be deleted, unless it is still needed. */
+  /** Withdraws any request, and lets no more steps start, so that the folder can be deleted. */
   public synchronized void retire() throws IOException {
     requireEditable();
+    if (canWithdraw()) {
+      var _ = HostedSetUp.withdraw(folder.election, key());
+    }
     isClosing = true;
   }
 
