@@ -75,6 +75,24 @@ tests:
           - { labels: '{alertname="QuorateDiskNearlyFull", instance="full"}', value: 1 }
           - { labels: '{alertname="QuorateDiskSlow", instance="slow"}', value: 1 }
 
+  - name: the whole election
+    interval: 10s
+    input_series:
+      - { series: 'quorate_election_last_margin{instance="thin"}', values: 1x30 }
+      - { series: 'quorate_election_problems{instance="thin"}', values: 0x30 }
+      - { series: 'quorate_election_problems{instance="stopped"}', values: 2x30 }
+      - { series: 'quorate_election_last_margin{instance="refused"}', values: 0x30 }
+      - { series: 'quorate_election_refused_addresses{instance="refused"}', values: 3x30 }
+      - { series: 'quorate_fault{instance="hidden", kind="unheard"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="QuorateNoMarginLeft", instance="thin"}', value: 1 }
+          - { labels: '{alertname="QuorateElectionInTrouble", instance="stopped"}', value: 1 }
+          - { labels: '{alertname="QuorateBrowsersRefuse", instance="refused"}', value: 1 }
+          - { labels: '{alertname="QuorateUnheard", instance="hidden"}', value: 1 }
+
   - name: a scrape every 30 s
     interval: 30s
     input_series:

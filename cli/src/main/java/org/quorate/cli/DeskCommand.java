@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.lab.drill.workload.Target.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -205,6 +206,13 @@ final class DeskCommand {
             "The log of `mail send`, for the overview. Default: mail.sent, beside the secret.")
     private @Nullable Path log;
 
+    @Option(
+        names = "--site-folder",
+        paramLabel = "DIR",
+        description =
+            "The voting site's folder, for notices to members. The scrutineer's report needs record/ and result/ in it.")
+    private @Nullable Path siteFolder;
+
     @Override
     int run(RegisterSession desk) throws IOException {
       requireBallots(desk.board().manifest().definition());
@@ -215,6 +223,14 @@ final class DeskCommand {
       try (DeskOptions.Shutdown shutdown = new DeskOptions.Shutdown();
           StaffStore book = new StaffStore(secret.toRealPath(), desk.clock());
           DeskService service = new DeskService(book, settings, desk.clock())) {
+        if (siteFolder != null) {
+          Require.that(
+              ElectionFolder.readManifest(siteFolder)
+                  .idHex()
+                  .equals(desk.board().manifest().idHex()),
+              siteFolder + " holds another election's pages.");
+          service.useSiteFolder(siteFolder);
+        }
         service.open(desk, smtp, messages, options.site);
         if (book.staff().isEmpty()) {
           desk.warn().accept("nobody can sign in yet. Run `quorate desk add NAME`.");

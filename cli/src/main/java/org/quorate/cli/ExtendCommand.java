@@ -1,17 +1,17 @@
 package org.quorate.cli;
 
-import org.quorate.election.ElectionFolder;
-import org.quorate.election.standing.ExtensionCall;
-import org.quorate.operations.closing.ExtensionRequest;
-import java.util.Objects;
-import org.quorate.election.SafeText;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.SafeText;
+import org.quorate.election.standing.ExtensionCall;
 import org.quorate.net.Network;
+import org.quorate.operations.closing.ExtensionRequest;
 import org.quorate.operations.closing.LaterClose;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.boardclient.reading.CredentialStates;
-import org.quorate.registrar.VoterList;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -12,11 +10,13 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.desk.CommandLog;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
 import org.quorate.registrar.MemberRow;
 import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.VoterList;
 import org.quorate.registrar.changes.Amender;
 import org.quorate.registrar.changes.Amender.Action;
 import org.quorate.registrar.changes.Amender.Permit;
@@ -82,7 +82,9 @@ final class HelpDeskCommands {
     @Override
     int run(RegisterSession desk) throws IOException {
       return read(
-          record == null ? desk : desk.by(CredentialStates.inRecord(record, desk.board().manifest())));
+          record == null
+              ? desk
+              : desk.by(CredentialStates.inRecord(record, desk.board().manifest())));
     }
   }
 
@@ -369,7 +371,11 @@ final class HelpDeskCommands {
         "    --out voted.csv"
       })
   static final class Voted extends Reads {
-    @Option(names = "--out", required = true, paramLabel = "FILE", description = "The list to make.")
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "FILE",
+        description = "The list to make.")
     private Path out;
 
     @Override

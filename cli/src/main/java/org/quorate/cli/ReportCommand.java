@@ -1,18 +1,19 @@
 package org.quorate.cli;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import org.quorate.audit.ElectionFiles;
-import org.quorate.results.ElectionResult;
-import org.quorate.protocol.definition.Manifest;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.quorate.audit.ElectionFiles;
 import org.quorate.election.Progress;
+import org.quorate.election.SmallFile;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.results.ElectionResult;
 import org.quorate.results.scrutiny.ScrutinyFile;
 import org.quorate.results.scrutiny.ScrutinyPage;
-import org.quorate.election.SmallFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 @Command(
     name = "report",
     description = "Check a scrutineer's report: its signature, and its figures against the record.",

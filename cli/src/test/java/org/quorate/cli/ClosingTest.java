@@ -94,7 +94,7 @@ class ClosingTest {
     small.vote(0, codes.getFirst());
     assertHolds("at most 30 days", extend(1, "a1", "--closes=" + inMinutes(31 * DAY)));
     extend(0, "a1", "--closes=" + inMinutes(20 * DAY));
-    assertHolds("is signed by authority 1. It needs 2.", small.command(0, "status"));
+    assertHolds("is signed by authority 1. It needs 2.", SmallElection.status(small.election));
 
     small.stop("a3");
     small.ahead = Duration.ofMinutes(90);

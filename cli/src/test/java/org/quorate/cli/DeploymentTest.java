@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,10 @@ import org.quorate.net.ListenOptions;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
+import org.quorate.operations.StatusMetrics;
+import org.quorate.operations.StatusProbe;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import tools.jackson.databind.JsonNode;
 
 /** The files in deploy/, with real proxies, real nodes and Prometheus's own checker. */
@@ -125,7 +129,9 @@ class DeploymentTest {
       small.awaitStatus("Open until");
       small.vote(0, SmallElection.codesIn(Files.readString(codes)).getFirst());
 
-      assertHolds("\"line\":{\"waiting\":0,", small.command(0, "status", "--json"));
+      String status = small.command(3, "status", "--json");
+      assertHolds("\"line\":{\"waiting\":0,", status);
+      assertHolds("no certificate from a trusted issuer", status);
       assertHolds("native TLS is missing", Files.readString(a1.log));
       assertFalse(Files.readString(a2.log).contains("native TLS"));
       for (Endpoint open : List.of(authority, worker)) {
@@ -134,8 +140,10 @@ class DeploymentTest {
       }
       r1.awaitSteadyHealth();
       assertHolds("quorate_log_size", r1.get("/metrics?address=" + worker.address()));
+      Manifest manifest = ElectionFolder.readManifest(small.election);
+      String whole = StatusMetrics.of(new StatusProbe(manifest, network).ask(Instant.now()));
       List<String> served =
-          (a1.get("/metrics") + a2.get("/metrics") + r1.get("/metrics")).lines().toList();
+          (a1.get("/metrics") + a2.get("/metrics") + r1.get("/metrics") + whole).lines().toList();
       for (Node node : List.of(a1, a2, r1)) {
         Path scrape = Files.writeString(dir.resolve("scrape"), node.get("/metrics"));
         programs.run(0, List.of("sh", "-c", "promtool check metrics < \"$0\"", scrape.toString()));

@@ -147,7 +147,7 @@ class DeskPagesTest extends ServedDeskFixture {
       assertEquals(403, stranger.status);
     }
     DeskVisitor carl = as("carl");
-    for (String path : List.of("/log", "/overview")) {
+    for (String path : List.of("/log", "/overview", "/control")) {
       carl.get(path);
       assertEquals(404, carl.status);
     }
@@ -450,7 +450,7 @@ class DeskPagesTest extends ServedDeskFixture {
   void pagesNameTheCommandsAndKeepTheirPlaceInAnotherLanguage() throws Exception {
     start();
     DeskVisitor olive = as("olive");
-    await(olive, "/overview", "quorate election extend");
+    await(olive, "/control", "--site-folder");
     assertHolds("quorate roll add", olive.get("/add"));
     assertHolds("quorate roll revoke", olive.get("/member?id=01"));
     assertHolds("ada@example.org", inLanguage(olive, "de"));

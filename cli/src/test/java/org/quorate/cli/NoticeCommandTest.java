@@ -236,7 +236,7 @@ class NoticeCommandTest {
           Verdict.Receipt.class, booth.post(credential.member(), made.bytes(), 2).join());
     }
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
-    assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
+    assertTrue(SmallElection.status(election.electionDir()).contains(server));
     var site =
         SimpleFileServer.createFileServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -245,14 +245,13 @@ class NoticeCommandTest {
     site.start();
     try {
       String page = "http://127.0.0.1:" + site.getAddress().getPort() + "/status.html";
-      assertTrue(Cli.run(0, "status", "--election", page).contains(server));
+      assertTrue(SmallElection.status(page).contains(server));
     } finally {
       site.stop(0);
     }
 
     Cli.run(0, "close", "--election", operators, "--keys", election.officerKeyFile(), "--yes");
-    Eventually.says(
-        "3 of 3 authorities have opened", () -> Cli.run(0, "status", "--election", operators));
+    Eventually.says("3 of 3 authorities have opened", () -> SmallElection.status(operators));
     String audit = Cli.run(0, "audit", operators, "--replicas", "--json");
     assertTrue(audit.replaceAll("\\s", "").contains("\"yes\":[" + voted + "]"), audit);
   }
@@ -364,13 +363,13 @@ class NoticeCommandTest {
     for (int j = 1; j <= 3; j++) {
       notice(0, election.authorityKeyFile(j), "add-server", added.get(j - 1));
     }
-    assertTrue(Cli.run(0, "status", "--election", operators).contains(added.getFirst()));
+    assertTrue(SmallElection.status(operators).contains(added.getFirst()));
 
     Path keys = election.authorityKeyFile(1);
     for (int again = 0; again < 2; again++) {
       notice(0, keys, "remove-server", added.getFirst());
     }
-    assertFalse(Cli.run(0, "status", "--election", operators).contains(added.getFirst()));
+    assertFalse(SmallElection.status(operators).contains(added.getFirst()));
     String listed = election.folder().definition().authority(1).counter();
     assertTrue(notice(1, keys, "remove-server", listed).contains("that a notice added"));
     assertThrows(

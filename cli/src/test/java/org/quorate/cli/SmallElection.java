@@ -257,12 +257,24 @@ final class SmallElection {
     }
   }
 
-  /** Waits until {@code quorate status} exits with 0 and says this. */
+  /** With 3, a node is off or still starting, and the others are enough. */
+  private static boolean goesOn(Cli.Ended status) {
+    return status.status() == 0 || status.status() == 3;
+  }
+
+  /** What {@code quorate status} says of an election that goes on. */
+  static String status(Object election) {
+    var ended = Cli.attempt("status", "--election", election);
+    assertTrue(goesOn(ended), ended.toString());
+    return ended.out();
+  }
+
+  /** Waits until {@code quorate status} finds no problem and says this. */
   void awaitStatus(String wanted) throws InterruptedException {
     Eventually.sees(
         "a status that passes and says " + wanted,
         () -> Cli.attempt("status", "--election", election),
-        ended -> ended.status() == 0 && ended.out().contains(wanted));
+        ended -> goesOn(ended) && ended.out().contains(wanted));
   }
 
   /** The text of the result, once all have opened. Its files are in {@code result}. */

@@ -1,12 +1,12 @@
 package org.quorate.desk;
 
-import org.quorate.desk.control.ControlRoom;
-import org.quorate.desk.control.ControlView;
-import org.quorate.registrar.store.Database;
 import java.io.IOException;
 import java.util.List;
 import org.quorate.desk.StaffStore.Act;
 import org.quorate.desk.StaffStore.Ending;
+import org.quorate.desk.control.ControlRoom;
+import org.quorate.desk.control.ControlView;
+import org.quorate.registrar.store.Database;
 
 /** The officer's live page, and its forms. */
 record ControlPages(ControlRoom room, StaffStore book) {
@@ -49,7 +49,10 @@ record ControlPages(ControlRoom room, StaffStore book) {
   private boolean act(PageCall call, Staff staff) throws IOException {
     switch (call.field("action")) {
       case "extend" -> {
-        logged(staff, Act.ASK_EXTENSION, () -> room.askToExtend(call.field("closes"), call.field("reason")));
+        logged(
+            staff,
+            Act.ASK_EXTENSION,
+            () -> room.askToExtend(call.field("closes"), call.field("reason")));
         call.redirect(PATH + "#extension");
       }
       case "announce" -> {
@@ -61,7 +64,10 @@ record ControlPages(ControlRoom room, StaffStore book) {
         call.redirect(PATH + "#notice");
       }
       case "rehearse" -> {
-        logged(staff, Act.REHEARSE, () -> room.rehearse(number(call, "rate"), number(call, "seconds")));
+        logged(
+            staff,
+            Act.REHEARSE,
+            () -> room.rehearse(number(call, "rate"), number(call, "seconds")));
         call.redirect(PATH + "#rehearsal");
       }
       case "stop" -> {

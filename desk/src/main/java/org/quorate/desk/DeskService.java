@@ -67,6 +67,11 @@ public final class DeskService implements AutoCloseable {
     vote.prepare(folder, given, warn);
   }
 
+  /** Call it before {@link #open}, for notices to members and the scrutineer's report. */
+  public void useSiteFolder(Path site) {
+    vote.siteFolder = site;
+  }
+
   /** Serves the pages about members, and those for them. */
   public void open(RegisterSession desk, MailServer smtp, Messages messages, URI site)
       throws IOException {

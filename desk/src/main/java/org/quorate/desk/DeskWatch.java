@@ -7,36 +7,31 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import org.quorate.desk.control.ControlRoom;
 import org.quorate.mail.SentLog;
-import org.quorate.operations.ClusterStatus;
-import org.quorate.operations.StatusProbe;
 import org.quorate.registrar.SharedRegister;
 import org.quorate.registrar.store.Database;
 
-/** Follows the board, the nodes' health and the mailing, for the desk's pages. */
+/** Follows the board and the mailing, for the desk's pages. */
 final class DeskWatch implements AutoCloseable {
   private static final Duration REFRESH = Duration.ofSeconds(5);
 
   private final SharedRegister live;
   private final StaffStore book;
-  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(4);
-  private volatile @Nullable ClusterStatus status;
+  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(3);
   private volatile SentLog.Counts mailing = SentLog.Counts.NONE;
   private volatile long sentLogBytes;
 
-  DeskWatch(
-      SharedRegister live, StaffStore book, BookJournal journal, StatusProbe probe, Path sentLog) {
+  DeskWatch(SharedRegister live, StaffStore book, BookJournal journal, Path sentLog) {
     this.live = live;
     this.book = book;
     repeat(() -> followBoard(journal));
     repeat(journal::level);
     repeat(() -> followMailing(sentLog));
-    repeat(() -> status = probe.ask(live.desk.clock().instant()));
   }
 
-  OfficerPages pages() {
-    return new OfficerPages(live, book, () -> Optional.ofNullable(status), () -> mailing);
+  OfficerPages pages(ControlRoom room) {
+    return new OfficerPages(live, book, Optional.of(new ControlPages(room, book)), () -> mailing);
   }
 
   private void repeat(Database.Work step) {

@@ -26,7 +26,7 @@ record DeskWords(Locale language, Map<String, String> all) {
   private static DeskWords load(String tag) {
     Properties words = new Properties();
     try {
-      for (String part : List.of("desk", "votes")) {
+      for (String part : List.of("desk", "votes", "control")) {
         words.load(new StringReader(resource(part + "." + tag + ".properties")));
       }
     } catch (IOException e) {

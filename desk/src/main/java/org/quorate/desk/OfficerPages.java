@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -28,19 +27,26 @@ import org.quorate.registrar.SharedRegister;
 /**
  * The pages that only an officer has.
  *
- * @param status what the nodes last said
  * @param mailing how far {@code mail send} had got when its log was last read
  */
 record OfficerPages(
     SharedRegister live,
     StaffStore book,
-    Supplier<Optional<ClusterStatus>> status,
+    Optional<ControlPages> control,
     Supplier<SentLog.Counts> mailing) {
   private static final int LINES_ON_A_PAGE = 100;
 
   /** Why the election cannot go on now. */
   List<String> problems() {
-    return status.get().map(ClusterStatus::problems).orElse(List.of());
+    return control
+        .flatMap(pages -> pages.room().status())
+        .map(ClusterStatus::problems)
+        .orElse(List.of());
+  }
+
+  /** Returns false if the control room has no such page for her. */
+  boolean serveControl(PageCall call, Staff staff) throws IOException {
+    return staff.isOfficer() && control.isPresent() && control.get().serve(call, staff);
   }
 
   void overview(PageCall call) throws IOException {
@@ -49,7 +55,8 @@ record OfficerPages(
     if (heard.isPresent()) {
       turnout(call, heard.get());
     }
-    status.get().ifPresent(nodes -> health(call, nodes));
+    call.model.put(
+        "headlines", control.map(pages -> pages.view(call).headlines()).orElse(List.of()));
     SentLog.Counts mail = mailing.get();
     IntPredicate needsNoMail =
         index ->
@@ -135,27 +142,6 @@ record OfficerPages(
         words.count(members),
         "percent",
         DisplayText.percent(ballots, members));
-  }
-
-  private void health(PageCall call, ClusterStatus nodes) {
-    List<Map<String, Object>> rows = new ArrayList<>();
-    for (boolean authorities : List.of(true, false)) {
-      for (ClusterStatus.Node node : authorities ? nodes.authorities() : nodes.replicas()) {
-        for (ClusterStatus.Part part : node.parts()) {
-          rows.add(
-              Map.of(
-                  "kind", call.words.get(authorities ? "authority" : "replica"),
-                  "name", node.name(),
-                  "address", part.address(),
-                  "isUp", part.state() == ClusterStatus.State.UP,
-                  "cause", Objects.requireNonNullElse(part.cause(), "")));
-        }
-      }
-    }
-    call.model.put("nodes", rows);
-
-    call.model.put("isClosed", nodes.phase() == ClusterStatus.Phase.CLOSED);
-    call.model.put("deadline", time(nodes.deadline()) + " " + live.definition().zone().getId());
   }
 
   void log(PageCall call) throws IOException {

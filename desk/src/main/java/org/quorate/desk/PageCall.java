@@ -323,6 +323,24 @@ final class PageCall {
     return exchange.getResponseBody();
   }
 
+  /** Answers with a file for the browser to save. */
+  OutputStream download(String name) throws IOException {
+    exchange.getResponseHeaders().set("Content-Disposition", "attachment; filename=" + name);
+    return stream("application/octet-stream", "default-src 'none'; sandbox");
+  }
+
+  void send(String type, String text) {
+    answer(PageAnswer.of(exchange, 200, type, text));
+  }
+
+  /** Lets the page run the desk's own script files, which may fetch its pages. */
+  void allowOwnScript() {
+    String policy = exchange.getResponseHeaders().getFirst("Content-Security-Policy");
+    exchange
+        .getResponseHeaders()
+        .set("Content-Security-Policy", policy + "; script-src 'self'; connect-src 'self'");
+  }
+
   void redirect(String path) throws IOException {
     exchange
         .getResponseHeaders()

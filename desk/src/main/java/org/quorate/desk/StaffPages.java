@@ -85,7 +85,11 @@ final class StaffPages implements SignInPages.Inside {
       case String route when route.equals("GET /overview") && staff.isOfficer() ->
           officer.overview(call);
       case String route when route.equals("GET /log") && staff.isOfficer() -> officer.log(call);
-      default -> refuse(call, "no_page");
+      default -> {
+        if (!officer.serveControl(call, staff)) {
+          refuse(call, "no_page");
+        }
+      }
     }
   }
 

@@ -73,7 +73,13 @@ public final class StaffStore implements AutoCloseable {
     REMOVE_STAFF,
     ADD_MEMBER,
     CORRECT_DETAILS,
-    REVOKED
+    REVOKED,
+    ASK_EXTENSION,
+    ANNOUNCE,
+    WITHDRAW_NOTICE,
+    REHEARSE,
+    MAKE_REPORT,
+    LIST_VOTERS
   }
 
   /** How an act ended. One that a kill cut short stays begun. */

@@ -21,18 +21,18 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.lights.LightFeed;
+import org.quorate.desk.control.ControlRoom;
 import org.quorate.desk.prepare.OfficeFolder;
 import org.quorate.desk.prepare.OrganiserSteps;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.standing.Organisation;
+import org.quorate.election.standing.OrganiserKey;
 import org.quorate.mail.MailServer;
 import org.quorate.mail.Messages;
 import org.quorate.mail.SingleMails;
 import org.quorate.mail.VotingState;
 import org.quorate.mail.VotingWatch;
-import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.operations.StatusProbe;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.registrar.RegisterSession;
@@ -82,6 +82,11 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
   private volatile @Nullable OrganiserSteps steps;
   private Instant lastPage;
 
+  /** For the control room. Each is null if the desk has none. */
+  volatile @Nullable Path siteFolder;
+
+  private volatile @Nullable OrganiserKey organiser;
+
   /** The caller closes the book, after this. */
   VoteDesk(StaffStore book, DeskService.Settings settings, InstantSource clock) throws IOException {
     this.book = book;
@@ -94,6 +99,8 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
   /** Serves the organiser's pages, and the help desk's once the codes are out. */
   void prepare(OfficeFolder folder, OrganiserSteps.Settings given, Consumer<String> warn)
       throws IOException {
+    siteFolder = folder.site;
+    organiser = given.key();
     OrganiserSteps.HelpDeskOpener opener =
         messages -> {
           Manifest manifest = ElectionFolder.readManifest(folder.election);
@@ -141,9 +148,9 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
     journal.use(desk);
     journal.level();
     opened.push(journal::level);
-    Manifest manifest = desk.board().manifest();
-    Network nodes = Directory.open(HttpNetwork.knocking(), manifest, desk.election());
-    opened.push(nodes::close);
+    ControlRoom room =
+        new ControlRoom(desk, new ControlRoom.Settings(settings.sentLog(), siteFolder, organiser));
+    opened.push(room);
     VotingWatch voting = VotingWatch.start(desk.board(), desk.warn());
     opened.push(voting::close);
     var mails = new SingleMails(smtp, messages, site, live.headings());
@@ -159,10 +166,9 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
       opened.push(
           new WebFront(members.listen(), members.address(), settings.certificate(), once)::close);
     }
-    DeskWatch watch =
-        new DeskWatch(live, book, journal, new StatusProbe(manifest, nodes), settings.sentLog());
+    DeskWatch watch = new DeskWatch(live, book, journal, settings.sentLog());
     opened.push(watch::close);
-    pages.members = new StaffPages.AboutMembers(new ClerkPages(work, seal), watch.pages());
+    pages.members = new StaffPages.AboutMembers(new ClerkPages(work, seal), watch.pages(room));
   }
 
   @Override
@@ -201,6 +207,8 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
           && now.isAfter(definition.closes().minus(LAST_HOURS))
           && now.isBefore(deadline.plus(definition.grace()).plus(RESTS_AFTER))) {
         wake();
+      } else if (isRehearsing()) {
+        lastPage = now;
       } else if (Duration.between(lastPage, now).abs().compareTo(RESTS_AFTER) > 0) {
         rest();
       }
@@ -211,6 +219,12 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
 
   synchronized boolean isResting() {
     return pages.members == null;
+  }
+
+  private boolean isRehearsing() {
+    StaffPages.AboutMembers open = pages.members;
+    return open != null
+        && open.officer().control().filter(it -> it.room().isRehearsing()).isPresent();
   }
 
   private synchronized void rest() throws IOException {

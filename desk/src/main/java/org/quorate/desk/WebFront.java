@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A port that serves pages. It is on loopback unless it has TLS. It answers only under its own
  * name, or that of the proxy in front of it, takes forms only from its own pages, and lets no page
- * run a script or fetch anything.
+ * run a script or fetch anything, unless that page asks to.
  */
 final class WebFront implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebFront.class);

@@ -262,7 +262,7 @@ class BookJournalTest {
           new StaffPages.AboutMembers(
               new ClerkPages(
                   new ClerkActions(live, book, mails, definition::closes), new FormSeal()),
-              new OfficerPages(live, book, Optional::empty, () -> SentLog.Counts.NONE));
+              new OfficerPages(live, book, Optional.empty(), () -> SentLog.Counts.NONE));
       try (WebFront front = serve(new SignInPages(book, journal(secret), () -> roll.now, pages))) {
         var overview = HttpRequest.newBuilder(front.address().resolve("/overview"));
         assertEquals(303, signIn(front, "carl").statusCode());

@@ -128,7 +128,7 @@ final class OfficeDesk implements AutoCloseable {
           pages.members =
               new StaffPages.AboutMembers(
                   new ClerkPages(work, new FormSeal()),
-                  new OfficerPages(live, book, Optional::empty, () -> SentLog.Counts.NONE));
+                  new OfficerPages(live, book, Optional.empty(), () -> SentLog.Counts.NONE));
           return desk;
         };
     var steps =

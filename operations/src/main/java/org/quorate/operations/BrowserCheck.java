@@ -1,26 +1,26 @@
 package org.quorate.operations;
 
-import org.quorate.election.BrowserAddress;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.net.Socket;
-import java.security.cert.CertificateException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import org.quorate.election.BrowserAddress;
 import org.quorate.operations.ClusterStatus.Node;
 import org.quorate.operations.ClusterStatus.Part;
 
@@ -125,11 +125,13 @@ public final class BrowserCheck {
                 authority ->
                     authority.parts().stream()
                         .filter(Part::serves)
-                        .allMatch(part -> refused.containsKey(BrowserAddress.origin(part.address()))))
+                        .allMatch(
+                            part -> refused.containsKey(BrowserAddress.origin(part.address()))))
             .map(Node::number)
             .toList();
     boolean isTrial = refused.keySet().stream().allMatch(LOOPBACK.asMatchPredicate());
     return status.with(
-        status.problems(), status.outlook().with(new BrowserReach(accepted, refused, shut, isTrial)));
+        status.problems(),
+        status.outlook().with(new BrowserReach(accepted, refused, shut, isTrial)));
   }
 }

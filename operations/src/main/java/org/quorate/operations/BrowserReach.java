@@ -1,10 +1,11 @@
 package org.quorate.operations;
 
-import org.quorate.election.BrowserAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.quorate.election.BrowserAddress;
+
 /**
  * Which nodes a browser would refuse. Commands go by pinned keys, so they work where no browser
  * does.

@@ -1,20 +1,21 @@
 package org.quorate.operations;
 
-import java.util.function.Consumer;
-import org.quorate.boardclient.addresses.Directory;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.RepeatedTask;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.health.ProbeWatch;
+import org.quorate.net.Network;
+import org.quorate.protocol.definition.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.net.Network;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import org.quorate.boardclient.health.ProbeWatch;
-import org.quorate.base.RepeatedTask;
+
 /**
  * Keeps the {@link ClusterStatus} up to date, by the rules of {@link StatusProbe}. It asks each
  * process once a second over a standing connection, and sends one probe through the board.
@@ -45,7 +46,9 @@ public final class ElectionWatch implements AutoCloseable {
     long began = System.nanoTime();
     probe =
         new StatusProbe(
-            manifest, nodes, new RecentAnswers(nodes, () -> (System.nanoTime() - began) / 1_000_000));
+            manifest,
+            nodes,
+            new RecentAnswers(nodes, () -> (System.nanoTime() - began) / 1_000_000));
     board = new ProbeWatch(manifest, nodes);
     Consumer<Throwable> stopped = failure -> LOG.error("the nodes are no longer watched", failure);
     tasks =

@@ -1,10 +1,11 @@
 package org.quorate.operations;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.time.Instant;
-import com.fasterxml.jackson.annotation.JsonValue;
-import org.quorate.boardclient.health.LineStatus;
 import java.util.Locale;
+import org.quorate.boardclient.health.LineStatus;
+
 /**
  * The line of members at the middle authority, and when it will be gone.
  *

@@ -2,6 +2,7 @@ package org.quorate.operations;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+
 /**
  * How many more organisations of one kind can fail before the election stops.
  *
@@ -17,7 +18,10 @@ public record Margin(int working, int needed, List<Integer> failed) {
     return new Margin(
         working.size(),
         needed,
-        all.stream().filter(one -> !working.contains(one)).map(ClusterStatus.Node::number).toList());
+        all.stream()
+            .filter(one -> !working.contains(one))
+            .map(ClusterStatus.Node::number)
+            .toList());
   }
 
   /** Below 0 if too few are left. */

@@ -2,6 +2,7 @@ package org.quorate.operations;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
+
 /**
  * How the election is doing. {@code quorate status}, its metrics and the desk all show this, and
  * judge nothing for themselves.
@@ -10,7 +11,11 @@ import java.util.Locale;
  * @param browsers empty until a browser's handshake has been tried
  */
 public record Outlook(
-    Service service, Margin authorities, Margin replicas, LineForecast line, BrowserReach browsers) {
+    Service service,
+    Margin authorities,
+    Margin replicas,
+    LineForecast line,
+    BrowserReach browsers) {
   /** Whether members can vote. The desk's history stores the order, so add at the end. */
   public enum Service {
     /** Before the opening, it means that they could. */

@@ -1,17 +1,18 @@
 package org.quorate.operations;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
-import java.util.HashMap;
-import java.util.function.LongSupplier;
-import java.util.Map;
 import org.quorate.net.Network;
-import org.jspecify.annotations.Nullable;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
+
 /**
  * Answers each request at once with the last answer to it, and asks again behind that. So one
  * silent node holds up no news of the others. Each request is open at most once.

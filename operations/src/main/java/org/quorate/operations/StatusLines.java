@@ -1,8 +1,5 @@
 package org.quorate.operations;
 
-import org.quorate.protocol.lights.Light;
-import org.quorate.operations.LineForecast.Ending;
-import java.util.function.ToIntFunction;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
@@ -12,13 +9,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.quorate.boardclient.health.LineStatus;
 import org.quorate.election.DisplayText;
 import org.quorate.operations.ClusterStatus.Node;
 import org.quorate.operations.ClusterStatus.Part;
 import org.quorate.operations.ClusterStatus.Phase;
+import org.quorate.operations.LineForecast.Ending;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.lights.Light;
 
 /**
  * What the servers' lines of members mean for the election. A member who waits long tries other
@@ -102,7 +102,8 @@ record StatusLines(List<Node> authorities) {
     } else if (clearsIn <= left) {
       ending = Ending.BEFORE_DEADLINE;
     } else {
-      ending = clearsIn <= left + definition.grace().toMillis() ? Ending.IN_GRACE : Ending.AFTER_GRACE;
+      ending =
+          clearsIn <= left + definition.grace().toMillis() ? Ending.IN_GRACE : Ending.AFTER_GRACE;
     }
     return new LineForecast(
         ending,
@@ -118,7 +119,8 @@ record StatusLines(List<Node> authorities) {
   private int middle(ToIntFunction<LineStatus.Load> figure) {
     double[] means =
         authorities.stream()
-            .flatMapToDouble(a -> lines(a).map(LineStatus::load).mapToInt(figure).average().stream())
+            .flatMapToDouble(
+                a -> lines(a).map(LineStatus::load).mapToInt(figure).average().stream())
             .sorted()
             .toArray();
     return means.length == 0 ? 0 : (int) Math.round(means[means.length / 2]);
@@ -139,7 +141,9 @@ record StatusLines(List<Node> authorities) {
                 .formatted(shortage(typical().orElseThrow()), ADVICE)
             : "The line of members will outlast the deadline: the wait is about %s, and %s are left.%s"
                 .formatted(
-                    length(line.clearsInMs()), length(Duration.between(now, end).toMillis()), ADVICE));
+                    length(line.clearsInMs()),
+                    length(Duration.between(now, end).toMillis()),
+                    ADVICE));
   }
 
   /** For the head of the table, if anyone waits. */

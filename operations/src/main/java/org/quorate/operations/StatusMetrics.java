@@ -11,7 +11,8 @@ public final class StatusMetrics {
         + gauge("spare_authorities", "How many more can fail", outlook.authorities().spare())
         + gauge("spare_replicas", "How many more can fail", outlook.replicas().spare())
         + gauge("last_margin", "Whether one more failure stops it", outlook.onLastMargin() ? 1 : 0)
-        + gauge("refused_addresses", "Those that browsers refuse", outlook.browsers().refused().size())
+        + gauge(
+            "refused_addresses", "Those that browsers refuse", outlook.browsers().refused().size())
         + gauge("wait_seconds", "The wait at the middle authority", line.waitMs() / 1e3)
         + gauge("ballots", "Ballots on the board", (double) status.ballots());
   }

@@ -1,8 +1,5 @@
 package org.quorate.operations;
 
-import org.quorate.operations.Outlook.Service;
-import org.quorate.operations.ClusterStatus.Part;
-import java.util.function.Predicate;
 import static java.util.stream.Collectors.joining;
 import static org.quorate.net.NodeFault.Kind.CATCHING_UP;
 import static org.quorate.net.NodeFault.Kind.FEW_AUTHORITIES;
@@ -13,12 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.net.NodeFault;
 import org.quorate.operations.ClusterStatus.Node;
+import org.quorate.operations.ClusterStatus.Part;
 import org.quorate.operations.ClusterStatus.Phase;
 import org.quorate.operations.ClusterStatus.State;
+import org.quorate.operations.Outlook.Service;
 import org.quorate.protocol.definition.Definition;
 
 /** Why the nodes, as status found them, cannot go on with the election. */
@@ -146,7 +146,8 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
         Margin.of(authorities, counting(opened, excluded, casting, orders), definition.threshold());
     StatusLines lines = new StatusLines(authorities);
     // One that the others do not hear gives them no mask, however well it feels.
-    List<Node> heard = serving().stream().filter(a -> !lines.isOut(a.number(), definition)).toList();
+    List<Node> heard =
+        serving().stream().filter(a -> !lines.isOut(a.number(), definition)).toList();
     Margin cast = Margin.of(authorities, heard, neededToCast());
     Margin board = Margin.of(replicas, ordering(orders), definition.quorum());
     Service service;

@@ -1,16 +1,15 @@
 package org.quorate.operations;
 
-import java.time.Instant;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import org.quorate.operations.Outlook.Service;
 import static java.util.stream.Collectors.joining;
 
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.boardclient.health.LineStatus;
@@ -19,6 +18,7 @@ import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.operations.ClusterStatus.Node;
 import org.quorate.operations.ClusterStatus.Part;
+import org.quorate.operations.Outlook.Service;
 import org.quorate.protocol.definition.Definition;
 
 /** A cluster's status for a terminal, with a line for each process. */
@@ -94,14 +94,18 @@ public final class StatusTable {
                     .refusalOf(node)
                     .ifPresent(
                         why ->
-                            refused.computeIfAbsent(why, _ -> new LinkedHashSet<>()).add(node.name())));
+                            refused
+                                .computeIfAbsent(why, _ -> new LinkedHashSet<>())
+                                .add(node.name())));
     refused.forEach(
-        (why, names) -> lines.add("Browsers refuse %s: %s.".formatted(String.join(", ", names), why)));
+        (why, names) ->
+            lines.add("Browsers refuse %s: %s.".formatted(String.join(", ", names), why)));
     return lines;
   }
 
   private static String margin(String kind, Margin margin, List<Node> nodes) {
-    String names = margin.failed().stream().map(n -> nodes.get(n - 1).name()).collect(joining(", "));
+    String names =
+        margin.failed().stream().map(n -> nodes.get(n - 1).name()).collect(joining(", "));
     return "%s: %d working, %d needed. %s%s"
         .formatted(
             kind,

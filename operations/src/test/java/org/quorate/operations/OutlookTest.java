@@ -1,30 +1,31 @@
 package org.quorate.operations;
 
-import org.quorate.boardclient.health.AuthorityStatus;
-import org.junit.jupiter.api.BeforeAll;
-import org.quorate.boardclient.reading.Certified;
-import org.quorate.protocol.definition.Definition;
-import java.time.Duration;
-import org.quorate.net.Health;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import org.quorate.boardclient.health.LineStatus;
-import java.util.List;
-import org.quorate.lab.fixture.LocalElection;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.net.NodeFault;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.quorate.boardclient.health.ReplicaStatus;
-import org.quorate.net.Response;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.boardclient.health.AuthorityStatus;
+import org.quorate.boardclient.health.LineStatus;
+import org.quorate.boardclient.health.ReplicaStatus;
+import org.quorate.boardclient.reading.Certified;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
+import org.quorate.net.Response;
 import org.quorate.operations.LineForecast.Ending;
 import org.quorate.operations.Outlook.Service;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 
 /** The margin and the line, for 7 authorities and 10 replicas. */
 class OutlookTest {
@@ -60,7 +61,20 @@ class OutlookTest {
           definition.replica(r).workers().getFirst().address(),
           Response.json(
               new ReplicaStatus(
-                  manifest.idHex(), r, 1, health, true, 2, 1, false, 9, 2, List.of(), 0, definition.closes(), 20)));
+                  manifest.idHex(),
+                  r,
+                  1,
+                  health,
+                  true,
+                  2,
+                  1,
+                  false,
+                  9,
+                  2,
+                  List.of(),
+                  0,
+                  definition.closes(),
+                  20)));
     }
     nodes.script =
         request ->
@@ -102,9 +116,11 @@ class OutlookTest {
       for (int replicas = 1; replicas <= 10; replicas++) {
         ClusterStatus status = ask(authorities, replicas);
         Outlook outlook = status.outlook();
-        assertEquals(status.problems().isEmpty() ? Service.VOTING : Service.STOPPED, outlook.service());
+        assertEquals(
+            status.problems().isEmpty() ? Service.VOTING : Service.STOPPED, outlook.service());
         assertEquals(authorities - 4, outlook.authorities().spare());
-        assertEquals(IntStream.rangeClosed(replicas + 1, 10).boxed().toList(), outlook.replicas().failed());
+        assertEquals(
+            IntStream.rangeClosed(replicas + 1, 10).boxed().toList(), outlook.replicas().failed());
       }
     }
     assertEquals(Service.UNSEEN, ask(0, 0).outlook().service());

@@ -1,19 +1,21 @@
 package org.quorate.operations;
 
-import java.util.ArrayList;
-import org.quorate.net.Cancel;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.quorate.net.Endpoint;
-import org.quorate.net.ForwardingNetwork;
-import java.util.List;
-import org.quorate.net.Pin;
-import org.quorate.net.Request;
-import org.quorate.net.Response;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
 class RecentAnswersTest {
   private static final Endpoint NODE = new Endpoint("node.example:1", Pin.of(new byte[32]));
 

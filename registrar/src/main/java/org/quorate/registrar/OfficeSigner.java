@@ -1,11 +1,12 @@
 package org.quorate.registrar;
 
-import org.quorate.election.ElectionFolder;
 import java.io.IOException;
+import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.OfficeNote;
 import org.quorate.protocol.roll.RollProof;
+
 /** Signs the office's notes. It needs no node, since it is most wanted while they are down. */
 public record OfficeSigner(Manifest manifest, MemberKey key, RollProof proof) {
   public static OfficeSigner of(RegisterSession desk) throws IOException {

@@ -1,16 +1,17 @@
 package org.quorate.registrar;
 
-import java.util.BitSet;
-import org.quorate.boardclient.reading.CredentialStates;
-import org.quorate.memberlist.Csv;
-import org.quorate.election.ElectionFolder;
-import java.util.HashMap;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import org.quorate.registrar.store.Register;
 import org.quorate.base.SecretDraft;
+import org.quorate.boardclient.reading.CredentialStates;
+import org.quorate.election.ElectionFolder;
+import org.quorate.memberlist.Csv;
+import org.quorate.registrar.store.Register;
+
 /**
  * The private list of who has voted. It is in the register's order, and gives no place in the roll
  * or the log, so it ties no name to a ballot.

@@ -86,7 +86,8 @@ final class LineReport {
     LineStatus line = door.status(peers.silent(), hours.hasEnded() ? List.of() : peers.unreached());
     int percent = Math.clamp(Math.round(100 * busy), 0, 100);
     latest =
-        line.with(new LineStatus.Load(percent, door.boardMs(), growth.with(line.quotedWaitMs(), now)));
+        line.with(
+            new LineStatus.Load(percent, door.boardMs(), growth.with(line.quotedWaitMs(), now)));
 
     if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
       loggedAt = now;

@@ -1,6 +1,5 @@
 package org.quorate.authority.lights;
 
-import org.quorate.net.Health;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.quorate.base.Malformed;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -1,11 +1,12 @@
 package org.quorate.authority.lights;
 
-import org.quorate.net.Health;
-import org.quorate.protocol.lights.Light;
 import java.util.List;
 import java.util.Map;
-import org.quorate.net.NodeFault;
 import java.util.TreeMap;
+import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
+import org.quorate.protocol.lights.Light;
+
 /** What the other authorities' lights say of this one. Times are in ms. Not thread-safe. */
 final class OthersView {
   /** A pause or a restart gets it named for a shorter time. */

@@ -1,7 +1,9 @@
 package org.quorate.authority.issuing;
 
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
 class WaitGrowthTest {
   @Test
   void aCrowdOfThreeTimesCapacityShowsAndAStandstillIsForgotten() {

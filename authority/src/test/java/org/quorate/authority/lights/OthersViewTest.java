@@ -1,11 +1,13 @@
 package org.quorate.authority.lights;
 
-import org.quorate.net.Health;
-import org.quorate.protocol.lights.Light;
-import java.util.List;
-import org.quorate.net.NodeFault;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
+import org.quorate.protocol.lights.Light;
+
 /** B2640. */
 class OthersViewTest {
   private final OthersView view = new OthersView(1, 7, 4);

@@ -52,11 +52,20 @@ public record LineStatus(
       boolean shortOfSockets,
       List<Integer> silent,
       List<Integer> unreached) {
-    this(waiting, longestWaitMs, quotedWaitMs, shortOf, shortOfSockets, silent, unreached, new Load(0, 0, 0));
+    this(
+        waiting,
+        longestWaitMs,
+        quotedWaitMs,
+        shortOf,
+        shortOfSockets,
+        silent,
+        unreached,
+        new Load(0, 0, 0));
   }
 
   public LineStatus with(Load other) {
-    return new LineStatus(waiting, longestWaitMs, quotedWaitMs, shortOf, shortOfSockets, silent, unreached, other);
+    return new LineStatus(
+        waiting, longestWaitMs, quotedWaitMs, shortOf, shortOfSockets, silent, unreached, other);
   }
 
   /**

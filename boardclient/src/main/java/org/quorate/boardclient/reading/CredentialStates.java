@@ -1,20 +1,20 @@
 package org.quorate.boardclient.reading;
 
-import org.quorate.protocol.entries.Amendment;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.quorate.protocol.entries.LogEvent;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.base.Require;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.quorate.base.Malformed;
+import org.quorate.base.Require;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.LogEvent;
 
 /**
  * Which credentials have voted, been revoked and been activated, by roll index. It spares a

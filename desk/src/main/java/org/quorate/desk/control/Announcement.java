@@ -1,19 +1,21 @@
 package org.quorate.desk.control;
 
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
-import java.time.temporal.ChronoUnit;
-import java.io.IOException;
-import java.time.Instant;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.roll.OfficeNote;
-import org.quorate.registrar.OfficeSigner;
-import java.util.Optional;
-import java.nio.file.Path;
 import org.quorate.base.Require;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
-import static java.util.stream.Collectors.joining;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.OfficeNote;
+import org.quorate.registrar.OfficeSigner;
+
 /** The office's notice to members. It is a signed file of the voting site, which pages show. */
 record Announcement(Instant time, String text) {
   static final String FILE = "announcement";
@@ -40,7 +42,8 @@ record Announcement(Instant time, String text) {
   /** The one that members are shown, if any. */
   static Optional<Announcement> at(Path site, Manifest manifest) {
     try {
-      return Optional.of(verify(manifest, SmallFile.read(site.resolve(FILE), OfficeNote.MAX_BYTES)));
+      return Optional.of(
+          verify(manifest, SmallFile.read(site.resolve(FILE), OfficeNote.MAX_BYTES)));
     } catch (IOException | IllegalArgumentException none) {
       return Optional.empty();
     }

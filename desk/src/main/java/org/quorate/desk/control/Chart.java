@@ -1,15 +1,17 @@
 package org.quorate.desk.control;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.stream.Collectors.joining;
 import org.quorate.operations.Outlook.Service;
 
 /**
- * One figure of the history, as the shapes of a drawing that is {@link #WIDTH} by 100. Its size does
- * not grow with the history.
+ * One figure of the history, as the shapes of a drawing that is {@link #WIDTH} by 100. Its size
+ * does not grow with the history.
  *
  * @param path a step for each column that was watched
  * @param top the value at the upper edge
@@ -69,6 +71,10 @@ record Chart(String path, double top, String outages) {
   /** To 1, 2 or 5 times a power of ten. */
   private static double roundUp(double value) {
     double power = Math.pow(10, Math.floor(Math.log10(value)));
-    return DoubleStream.of(1, 2, 5, 10).map(step -> step * power).filter(top -> top >= value).findFirst().orElse(value);
+    return DoubleStream.of(1, 2, 5, 10)
+        .map(step -> step * power)
+        .filter(top -> top >= value)
+        .findFirst()
+        .orElse(value);
   }
 }

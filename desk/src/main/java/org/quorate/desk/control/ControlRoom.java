@@ -1,47 +1,48 @@
 package org.quorate.desk.control;
 
-import java.util.BitSet;
-import java.time.temporal.ChronoUnit;
 import java.io.Closeable;
-import org.quorate.operations.ClusterStatus;
-import org.quorate.boardclient.reading.CredentialStates;
-import org.quorate.protocol.definition.Definition;
-import org.quorate.boardclient.addresses.Directory;
-import org.quorate.results.ElectionResult;
-import org.quorate.operations.ElectionWatch;
-import org.quorate.election.standing.ExtensionCall;
-import java.nio.file.Files;
-import org.quorate.base.FolderDisk;
-import org.quorate.setup.HostCalls;
-import org.quorate.setup.HostedSetUp;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
-import org.quorate.base.Json;
-import org.quorate.election.LocalTimes;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.net.Network;
-import org.jspecify.annotations.Nullable;
+import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
 import java.util.Objects;
-import org.quorate.registrar.OfficeSigner;
 import java.util.Optional;
-import org.quorate.election.standing.OrganiserKey;
-import java.io.OutputStream;
-import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.FolderDisk;
+import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
-import org.quorate.registrar.RegisterSession;
-import org.quorate.net.Release;
 import org.quorate.base.Require;
-import org.quorate.results.scrutiny.Scrutiny;
-import org.quorate.results.scrutiny.ScrutinyFile;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.reading.CredentialStates;
+import org.quorate.election.LocalTimes;
+import org.quorate.election.standing.ExtensionCall;
+import org.quorate.election.standing.OrganiserKey;
+import org.quorate.election.standing.VoteRequest;
 import org.quorate.mail.SentCodes;
 import org.quorate.mail.SentLog;
-import java.util.UUID;
-import java.io.UncheckedIOException;
-import org.quorate.election.standing.VoteRequest;
+import org.quorate.net.Network;
+import org.quorate.net.Release;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.operations.ElectionWatch;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.registrar.OfficeSigner;
+import org.quorate.registrar.RegisterSession;
 import org.quorate.registrar.VoterList;
+import org.quorate.results.ElectionResult;
+import org.quorate.results.scrutiny.Scrutiny;
+import org.quorate.results.scrutiny.ScrutinyFile;
+import org.quorate.setup.HostCalls;
+import org.quorate.setup.HostedSetUp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Watches one vote and keeps its history, and does what its officer asks. Thread-safe. */
 public final class ControlRoom implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlRoom.class);
@@ -72,14 +73,18 @@ public final class ControlRoom implements Closeable {
     manifest = desk.board().manifest();
     clock = desk.clock();
     office = OfficeSigner.of(desk);
-    folder = PendingFile.createFolder(desk.turns().path().resolveSibling("control-" + manifest.idHex().substring(0, 8)));
+    folder =
+        PendingFile.createFolder(
+            desk.turns().path().resolveSibling("control-" + manifest.idHex().substring(0, 8)));
     Optional<VoteRequest> hosted = HostedSetUp.sentRequest(desk.election());
     history = new History(new FolderDisk(folder), manifest.idHex());
     nodes = Directory.open(manifest, desk.election());
     watch = new ElectionWatch(manifest, nodes, clock, this::saw);
     OrganiserKey key = settings.organiser;
-    HostCalls hosts = key == null ? null : hosted.map(vote -> new HostCalls(nodes, key, vote)).orElse(null);
-    extension = new ExtensionAsking(folder.resolve("extension"), office, hosts, watch::latest, clock);
+    HostCalls hosts =
+        key == null ? null : hosted.map(vote -> new HostCalls(nodes, key, vote)).orElse(null);
+    extension =
+        new ExtensionAsking(folder.resolve("extension"), office, hosts, watch::latest, clock);
   }
 
   /** Empty for the first few seconds at most. */
@@ -112,12 +117,12 @@ public final class ControlRoom implements Closeable {
   }
 
   public synchronized void rehearse(int perSecond, int seconds) {
-    Require.that(mayRehearse(), "only a vote on standing services can be rehearsed, before it opens.");
+    Require.that(
+        mayRehearse(), "only a vote on standing services can be rehearsed, before it opens.");
     Require.that(!isRehearsing(), "a rehearsal is running already.");
     HostCalls hosts = Objects.requireNonNull(extension.hosts);
     rehearsal =
-        new Rehearsal(
-            hosts.request(), hosts.key(), folder, perSecond, seconds, clock.instant());
+        new Rehearsal(hosts.request(), hosts.key(), folder, perSecond, seconds, clock.instant());
   }
 
   public void stopRehearsal() {
@@ -191,7 +196,11 @@ public final class ControlRoom implements Closeable {
     neither.andNot(letters);
     neither.andNot(mailed);
     return new Scrutiny.Codes(
-        mailed.cardinality(), mails.failed(), mails.unknown(), letters.cardinality(), neither.cardinality());
+        mailed.cardinality(),
+        mails.failed(),
+        mails.unknown(),
+        letters.cardinality(),
+        neither.cardinality());
   }
 
   /** Where a finished file goes. */
@@ -202,7 +211,8 @@ public final class ControlRoom implements Closeable {
   /** Sends the list of who voted, from the site's copy of the record. It needs no node. */
   public void sendVoters(Download to) throws IOException {
     Require.that(hasResult(), "publish the result first.");
-    CredentialStates states = CredentialStates.inRecord(site().resolve("record").toString(), manifest);
+    CredentialStates states =
+        CredentialStates.inRecord(site().resolve("record").toString(), manifest);
     Path list = folder.resolve("voters-" + UUID.randomUUID() + ".csv");
     try {
       VoterList.save(desk.by(states), list).requireWhole();

@@ -1,29 +1,30 @@
 package org.quorate.desk.control;
 
-import java.util.ArrayList;
-import org.quorate.operations.ClusterStatus;
-import java.time.format.DateTimeFormatter;
-import org.quorate.protocol.definition.Definition;
-import org.quorate.election.DisplayText;
+import static java.util.stream.Collectors.joining;
+
 import java.time.Duration;
-import java.util.HashMap;
-import org.quorate.setup.HostCalls;
 import java.time.Instant;
-import org.quorate.operations.LineForecast;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.quorate.operations.Margin;
-import java.util.regex.Matcher;
 import java.util.Objects;
 import java.util.Optional;
-import org.quorate.operations.Outlook;
-import java.util.regex.Pattern;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.quorate.election.DisplayText;
 import org.quorate.election.Zones;
-import static java.util.stream.Collectors.joining;
+import org.quorate.operations.ClusterStatus;
 import org.quorate.operations.ClusterStatus.Node;
+import org.quorate.operations.LineForecast;
+import org.quorate.operations.Margin;
+import org.quorate.operations.Outlook;
 import org.quorate.operations.Outlook.Service;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.setup.HostCalls;
 
 /** Puts what a {@link ControlRoom} knows into words and shapes, for one view of its page. */
 public final class ControlView {
@@ -68,7 +69,9 @@ public final class ControlView {
       boolean isEarly = isVoting && status.phase() == ClusterStatus.Phase.NOT_OPEN;
       boolean isWell = isVoting || outlook.service() == Service.ENDED;
       lines.add(
-          line(isWell ? "news" : "problem", say(isEarly ? "service_ready" : "service_" + outlook.service().label())));
+          line(
+              isWell ? "news" : "problem",
+              say(isEarly ? "service_ready" : "service_" + outlook.service().label())));
     }
     if (outlook.service() == Service.UNSEEN) {
       return lines;
@@ -87,7 +90,8 @@ public final class ControlView {
         margin.spare() == 0
             ? say("margin_none")
             : say(margin.spare() < 0 ? "margin_short" : "margin_spare", Math.abs(margin.spare()));
-    String names = margin.failed().stream().map(n -> nodes.get(n - 1).name()).collect(joining(", "));
+    String names =
+        margin.failed().stream().map(n -> nodes.get(n - 1).name()).collect(joining(", "));
     return line(
         margin.usedUp() ? "problem" : names.isEmpty() ? "news" : "warning",
         counts + " " + spare + (names.isEmpty() ? "" : " " + say("ring", names)));
@@ -113,7 +117,10 @@ public final class ControlView {
   /** {@code range} is one of the charts' ranges, or anything else for the shortest. */
   public Map<String, Object> model(String range) {
     int minutes =
-        RANGES.stream().filter(one -> one.toString().equals(range)).findFirst().orElse(RANGES.getFirst());
+        RANGES.stream()
+            .filter(one -> one.toString().equals(range))
+            .findFirst()
+            .orElse(RANGES.getFirst());
     Map<String, Object> model = new HashMap<>();
     model.put("headlines", headlines());
     model.put("updated", CLOCK.format(Zones.at(now, definition.zone())));
@@ -121,22 +128,28 @@ public final class ControlView {
     model.put(
         "ranges",
         RANGES.stream()
-            .map(one -> Map.of("minutes", one, "label", say("range_" + one), "isHere", one == minutes))
+            .map(
+                one ->
+                    Map.of("minutes", one, "label", say("range_" + one), "isHere", one == minutes))
             .toList());
     model.put("hasSite", room.hasSite());
     model.put("hasResult", room.hasResult());
     model.put("mostChars", Announcement.MAX_CHARS);
     room.announcement()
-        .ifPresent(one -> model.put("announced", Map.of("text", one.text(), "time", time(one.time()))));
+        .ifPresent(
+            one -> model.put("announced", Map.of("text", one.text(), "time", time(one.time()))));
     model.put("mayRehearse", room.mayRehearse());
     room.rehearsed().ifPresent(state -> model.put("rehearsed", rehearsed(state)));
     Optional<ClusterStatus> known = room.status();
     boolean isOver =
-        room.hasResult() || known.filter(one -> one.phase() == ClusterStatus.Phase.CLOSED).isPresent();
+        room.hasResult()
+            || known.filter(one -> one.phase() == ClusterStatus.Phase.CLOSED).isPresent();
     model.put("isOver", isOver);
     Instant deadline = known.map(ClusterStatus::deadline).orElse(definition.closes());
-    model.put("suggested", time((deadline.isAfter(now) ? deadline : now).plus(Duration.ofHours(1))));
-    model.put("charts", charts(minutes, known.map(ClusterStatus::members).orElse(definition.members())));
+    model.put(
+        "suggested", time((deadline.isAfter(now) ? deadline : now).plus(Duration.ofHours(1))));
+    model.put(
+        "charts", charts(minutes, known.map(ClusterStatus::members).orElse(definition.members())));
     if (known.isPresent() && !room.hasResult()) {
       ClusterStatus status = known.get();
       if (!isOver && status.outlook().service() != Service.UNSEEN) {
@@ -161,7 +174,8 @@ public final class ControlView {
     // The board's running figures have no weights, so they cannot show such a quorum met.
     int quorum = definition.sections().quorumByWeight() > 0 ? 0 : definition.ballotsForQuorum();
     Optional<LineForecast> line = room.status().map(status -> status.outlook().line());
-    Chart turnout = Chart.of(spans, from, to, (_, span) -> (double) span.ballots(), Math.max(10, quorum));
+    Chart turnout =
+        Chart.of(spans, from, to, (_, span) -> (double) span.ballots(), Math.max(10, quorum));
     List<Map<String, Object>> charts =
         List.of(
             chart("rate", Chart.of(spans, from, to, Chart::rate, 1), rate(spans), ""),
@@ -183,12 +197,19 @@ public final class ControlView {
             chart(
                 "turnout",
                 turnout,
-                "%s (%s)".formatted(count(last.ballots()), DisplayText.percent(last.ballots(), members, quorum)),
+                "%s (%s)"
+                    .formatted(
+                        count(last.ballots()),
+                        DisplayText.percent(last.ballots(), members, quorum)),
                 ""));
     if (quorum > 0) {
       long lacking = quorum - last.ballots();
       charts.getLast().put("level", 100 - Math.round(100 * quorum / turnout.top()));
-      charts.getLast().put("note", say(lacking > 0 ? "quorum_lacks" : "quorum_met", count(quorum), count(lacking)));
+      charts
+          .getLast()
+          .put(
+              "note",
+              say(lacking > 0 ? "quorum_lacks" : "quorum_met", count(quorum), count(lacking)));
     }
     for (Map<String, Object> chart : charts) {
       chart.put("from", axis(from, to - from));
@@ -211,26 +232,37 @@ public final class ControlView {
       first--;
     }
     long millis = last.to() - spans.get(first).to();
-    double rate = millis == 0 ? 0 : Math.max(0, last.ballots() - spans.get(first).ballots()) * 1000.0 / millis;
+    double rate =
+        millis == 0
+            ? 0
+            : Math.max(0, last.ballots() - spans.get(first).ballots()) * 1000.0 / millis;
     return String.format(language, rate < 10 ? "%.1f" : "%,.0f", rate);
   }
 
   private Map<String, Object> chart(String name, Chart chart, String value, String unit) {
     return new HashMap<>(
         Map.of(
-            "name", name,
-            "label", say("chart_" + name),
-            "value", value,
-            "path", chart.path(),
-            "outages", chart.outages(),
-            "top", count(Math.round(chart.top())) + unit));
+            "name",
+            name,
+            "label",
+            say("chart_" + name),
+            "value",
+            value,
+            "path",
+            chart.path(),
+            "outages",
+            chart.outages(),
+            "top",
+            count(Math.round(chart.top())) + unit));
   }
 
   /** A row for each organisation's node, however many processes it has. */
   private List<Map<String, Object>> nodes(ClusterStatus status) {
     Outlook outlook = status.outlook();
     List<Map<String, Object>> rows = new ArrayList<>();
-    status.authorities().forEach(one -> rows.add(node("authority", one, outlook.authorities(), outlook)));
+    status
+        .authorities()
+        .forEach(one -> rows.add(node("authority", one, outlook.authorities(), outlook)));
     status.replicas().forEach(one -> rows.add(node("replica", one, outlook.replicas(), outlook)));
     return rows;
   }
@@ -244,9 +276,15 @@ public final class ControlView {
         "kind", say(kind),
         "isUp", !margin.failed().contains(node.number()),
         "processes",
-            node.parts().size() == 1 ? "" : (node.parts().size() - ailing.size()) + "/" + node.parts().size(),
+            node.parts().size() == 1
+                ? ""
+                : (node.parts().size() - ailing.size()) + "/" + node.parts().size(),
         "cause",
-            node.parts().stream().map(ClusterStatus.Part::cause).filter(Objects::nonNull).findFirst().orElse(""),
+            node.parts().stream()
+                .map(ClusterStatus.Part::cause)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(""),
         "refusal", refusal.orElse(""),
         "browser", say(outlook.browsers().accepts(node) ? "browser_accepts" : "browser_untried"));
   }
@@ -260,7 +298,8 @@ public final class ControlView {
     List<Map<String, Object>> rows = new ArrayList<>();
     int signed = 0;
     for (Node authority : status.authorities()) {
-      HostCalls.Reply reply = open.replies().isEmpty() ? null : open.replies().get(authority.number() - 1);
+      HostCalls.Reply reply =
+          open.replies().isEmpty() ? null : open.replies().get(authority.number() - 1);
       HostCalls.State state = reply == null ? HostCalls.State.WAITING : reply.state();
       state = signers.contains(authority.number()) ? HostCalls.State.DONE : state;
       signed += state == HostCalls.State.DONE ? 1 : 0;
@@ -272,11 +311,16 @@ public final class ControlView {
     }
     boolean isHosted = room.extension.hosts != null;
     return Map.of(
-        "summary", say("extension_asked", time(open.call().closes()), signed, definition.threshold()),
-        "hint", say(isHosted ? "extension_hosted" : "extension_send"),
+        "summary",
+        say("extension_asked", time(open.call().closes()), signed, definition.threshold()),
+        "hint",
+        say(isHosted ? "extension_hosted" : "extension_send"),
         "command",
-            isHosted ? "" : "quorate election extend --election election --keys my.key --request " + open.word(),
-        "signers", rows);
+        isHosted
+            ? ""
+            : "quorate election extend --election election --keys my.key --request " + open.word(),
+        "signers",
+        rows);
   }
 
   private Map<String, Object> rehearsed(Rehearsal.State state) {
@@ -303,15 +347,20 @@ public final class ControlView {
                   count(definition.members()),
                   length(Math.round(1000.0 * definition.members() / rate)));
     }
-    String tone = state.stage() == Rehearsal.Stage.SUFFICES ? "news" : state.isRunning() ? "warning" : "problem";
-    return Map.of("tone", tone, "text", text, "detail", state.detail(), "isRunning", state.isRunning());
+    String tone =
+        state.stage() == Rehearsal.Stage.SUFFICES
+            ? "news"
+            : state.isRunning() ? "warning" : "problem";
+    return Map.of(
+        "tone", tone, "text", text, "detail", state.detail(), "isRunning", state.isRunning());
   }
 
   /** Values are put in together, so none is taken for a later one's place. */
   private String say(String key, Object... values) {
     return Pattern.compile("\\{(\\d)}")
         .matcher(words.apply(key))
-        .replaceAll(place -> Matcher.quoteReplacement(values[Integer.parseInt(place.group(1))].toString()));
+        .replaceAll(
+            place -> Matcher.quoteReplacement(values[Integer.parseInt(place.group(1))].toString()));
   }
 
   private String count(long number) {
@@ -321,7 +370,9 @@ public final class ControlView {
   private String length(long millis) {
     return millis < LATELY
         ? String.format(language, "%.1f s", Math.max(0, millis) / 1e3)
-        : millis < 120_000 ? Math.ceilDiv(millis, 1000) + " s" : count(Math.ceilDiv(millis, 60_000)) + " min";
+        : millis < 120_000
+            ? Math.ceilDiv(millis, 1000) + " s"
+            : count(Math.ceilDiv(millis, 60_000)) + " min";
   }
 
   private String time(Instant at) {

@@ -1,28 +1,29 @@
 package org.quorate.desk.control;
 
-import org.quorate.operations.ClusterStatus;
-import org.quorate.protocol.definition.Definition;
-import java.time.Duration;
-import org.quorate.election.standing.ExtensionCall;
-import org.quorate.operations.closing.ExtensionRequest;
-import java.nio.file.Files;
-import org.quorate.setup.HostCalls;
 import java.io.IOException;
-import java.time.InstantSource;
-import org.quorate.operations.closing.LaterClose;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.roll.OfficeNote;
-import org.quorate.registrar.OfficeSigner;
-import java.util.Optional;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RepeatedTask;
 import org.quorate.base.Require;
 import org.quorate.election.SmallFile;
-import java.util.function.Supplier;
+import org.quorate.election.standing.ExtensionCall;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.operations.closing.ExtensionRequest;
+import org.quorate.operations.closing.LaterClose;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.roll.OfficeNote;
+import org.quorate.registrar.OfficeSigner;
+import org.quorate.setup.HostCalls;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The officer's latest request for a later close. It is kept in a file, and carried to standing
  * services until the log shows it. Thread-safe.
@@ -113,7 +114,8 @@ final class ExtensionAsking implements AutoCloseable {
     }
     Heard said = heard;
     boolean isCurrent = said != null && said.about.equals(last.call);
-    return Optional.of(new Open(last.call, last.word, said != null && isCurrent ? said.replies : List.of()));
+    return Optional.of(
+        new Open(last.call, last.word, said != null && isCurrent ? said.replies : List.of()));
   }
 
   private void carry() throws IOException {

@@ -1,17 +1,17 @@
 package org.quorate.desk.control;
 
-import java.util.ArrayList;
-import org.quorate.operations.ClusterStatus;
-import java.util.Comparator;
-import org.quorate.base.Disk;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
-import org.quorate.results.scrutiny.Scrutiny;
+import org.quorate.operations.ClusterStatus;
 import org.quorate.operations.Outlook.Service;
+import org.quorate.results.scrutiny.Scrutiny;
 import org.quorate.results.scrutiny.Scrutiny.Spell;
 
 /**
@@ -40,7 +40,9 @@ final class History implements AutoCloseable {
   private long lookedAt = -1;
 
   History(Disk disk, String election) {
-    log = RecordLog.open(disk, "history", TITLE + election, (span, _) -> spans.add(Span.decode(span)));
+    log =
+        RecordLog.open(
+            disk, "history", TITLE + election, (span, _) -> spans.add(Span.decode(span)));
   }
 
   synchronized void note(ClusterStatus status, Instant at) {
@@ -52,7 +54,8 @@ final class History implements AutoCloseable {
     long from = lookedAt >= 0 && now - lookedAt <= LONGEST_GAP ? lookedAt : now;
     lookedAt = now;
     Span look = Span.of(from, now, status, last == null ? 0 : last.ballots());
-    if (status.phase() == ClusterStatus.Phase.NOT_OPEN || (last != null && isOver(last) && isOver(look))) {
+    if (status.phase() == ClusterStatus.Phase.NOT_OPEN
+        || (last != null && isOver(last) && isOver(look))) {
       return;
     }
     Span growing = open;
@@ -120,7 +123,11 @@ final class History implements AutoCloseable {
             .limit(WORST_WAITS)
             .toList();
     return new Scrutiny.DesksWord(
-        codes, spells(all, Service.STOPPED, hours), spells(all, Service.UNSEEN, hours), unwatched, waits);
+        codes,
+        spells(all, Service.STOPPED, hours),
+        spells(all, Service.UNSEEN, hours),
+        unwatched,
+        waits);
   }
 
   private static List<Spell> spells(List<Span> all, Service service, Spell hours) {

@@ -1,49 +1,50 @@
 package org.quorate.desk.control;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.quorate.boardclient.closing.ClosingOrder;
-import org.quorate.registrar.issue.CodesFile;
-import java.time.format.DateTimeFormatter;
-import org.quorate.protocol.definition.Definition;
-import org.quorate.boardclient.addresses.Directory;
-import java.time.Duration;
-import org.quorate.election.ElectionFolder;
-import org.quorate.replica.sequencer.FarBoard.Figures;
-import java.nio.file.Files;
-import org.quorate.setup.HostedSetUp;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.io.InterruptedIOException;
-import org.quorate.base.Json;
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
+import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.closing.ClosingOrder;
 import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.boardclient.lights.LightReader;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.quorate.protocol.definition.Manifest;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.election.Progress;
+import org.quorate.election.standing.OrganiserKey;
+import org.quorate.election.standing.VoteRequest;
+import org.quorate.group.SigningKey;
 import org.quorate.memberlist.MemberList;
 import org.quorate.net.Network;
-import org.jspecify.annotations.Nullable;
-import org.quorate.election.OfficerKeyring;
-import org.quorate.setup.Operator;
-import java.util.Optional;
-import org.quorate.election.standing.OrganiserKey;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
-import java.nio.file.Path;
-import org.apache.commons.io.file.PathUtils;
-import org.quorate.base.PendingFile;
-import org.quorate.election.Progress;
+import org.quorate.registrar.issue.CodesFile;
 import org.quorate.registrar.issue.Registrar;
-import org.quorate.base.Require;
-import org.quorate.group.SigningKey;
+import org.quorate.setup.HostedSetUp;
+import org.quorate.setup.Operator;
 import org.quorate.voter.casting.SiteLights;
-import java.util.stream.Stream;
-import java.net.URI;
-import org.quorate.election.standing.VoteRequest;
-import java.time.ZoneOffset;
-import static java.util.stream.Collectors.joining;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A throwaway vote on a real vote's standing services, under load. It has made-up members and keys
  * of its own, and the organisations agree to it as to any vote. It runs on a thread of its own.
@@ -97,9 +98,13 @@ final class Rehearsal implements AutoCloseable {
   private volatile State state = new State(Stage.ASKING, "", null);
 
   /** Of its files in {@code folder}, only the result is left at the end. */
-  Rehearsal(VoteRequest real, OrganiserKey key, Path folder, int perSecond, int seconds, Instant now) {
+  Rehearsal(
+      VoteRequest real, OrganiserKey key, Path folder, int perSecond, int seconds, Instant now) {
     Require.that(
-        perSecond >= 1 && perSecond <= MOST_PER_SECOND && seconds >= 1 && seconds <= LONGEST_SECONDS,
+        perSecond >= 1
+            && perSecond <= MOST_PER_SECOND
+            && seconds >= 1
+            && seconds <= LONGEST_SECONDS,
         "a rehearsal takes 1 to %d members a second, for 1 to %d seconds."
             .formatted(MOST_PER_SECOND, LONGEST_SECONDS));
     this.perSecond = perSecond;
@@ -127,11 +132,16 @@ final class Rehearsal implements AutoCloseable {
     return state.isRunning();
   }
 
-  /** Yes or no stands in for each of the longest paper's answers, so a ballot costs about as much. */
+  /**
+   * Yes or no stands in for each of the longest paper's answers, so a ballot costs about as much.
+   */
   private String electionFile(VoteRequest real, Instant now, int seconds) {
     Definition sketch = real.sketch();
     int answers =
-        sketch.parameters().shapes().stream().mapToInt(shape -> shape.layout().bits()).max().orElse(1);
+        sketch.parameters().shapes().stream()
+            .mapToInt(shape -> shape.layout().bits())
+            .max()
+            .orElse(1);
     String questions =
         IntStream.rangeClosed(1, Math.min(answers, Parameters.MAX_QUESTIONS))
             .mapToObj(number -> "\"Test question " + number + "\"")
@@ -152,9 +162,15 @@ final class Rehearsal implements AutoCloseable {
             erase_after_days = 1
             """
                 .formatted(
-                    perSecond, seconds, questions, members, TIME.format(now.minusSeconds(60)),
-                    TIME.format(now.plus(OPEN_FOR)), sketch.threshold()));
-    real.authorities().forEach(one -> file.append("[[authority]]\nhost = \"" + one.line() + "\"\n"));
+                    perSecond,
+                    seconds,
+                    questions,
+                    members,
+                    TIME.format(now.minusSeconds(60)),
+                    TIME.format(now.plus(OPEN_FOR)),
+                    sketch.threshold()));
+    real.authorities()
+        .forEach(one -> file.append("[[authority]]\nhost = \"" + one.line() + "\"\n"));
     real.replicas().forEach(one -> file.append("[[replica]]\nhost = \"" + one.line() + "\"\n"));
     return file.toString();
   }
@@ -166,8 +182,12 @@ final class Rehearsal implements AutoCloseable {
       last = rehearse(electionFile);
     } catch (IOException | InterruptedException | RuntimeException e) {
       boolean wasStopped =
-          Thread.interrupted() || e instanceof InterruptedException || e instanceof InterruptedIOException;
-      last = new State(Stage.FAILED, wasStopped ? "it was stopped." : String.valueOf(e.getMessage()), null);
+          Thread.interrupted()
+              || e instanceof InterruptedException
+              || e instanceof InterruptedIOException;
+      last =
+          new State(
+              Stage.FAILED, wasStopped ? "it was stopped." : String.valueOf(e.getMessage()), null);
     }
     mayStop.set(false);
     tidy();
@@ -199,7 +219,9 @@ final class Rehearsal implements AutoCloseable {
                 state =
                     new State(
                         Stage.ASKING,
-                        all.stream().map(one -> one.organisation() + " " + one.words() + ".").collect(joining(" ")),
+                        all.stream()
+                            .map(one -> one.organisation() + " " + one.words() + ".")
+                            .collect(joining(" ")),
                         null),
             _ -> {});
     state = new State(Stage.LOADING, "", null);
@@ -216,7 +238,9 @@ final class Rehearsal implements AutoCloseable {
   /** These rows have no comma within a cell. */
   private static List<String> codesIn(Path file) throws IOException {
     try (Stream<String> rows = Files.lines(file)) {
-      return rows.skip(1).map(row -> row.split(",", -1)[CodesFile.CODE_COLUMN].replace("\"", "")).toList();
+      return rows.skip(1)
+          .map(row -> row.split(",", -1)[CodesFile.CODE_COLUMN].replace("\"", ""))
+          .toList();
     }
   }
 
@@ -225,7 +249,8 @@ final class Rehearsal implements AutoCloseable {
     Path site = PendingFile.createFolder(dir.resolve("site"));
     try (LightFeed _ = LightFeed.into(site, manifest, dir.resolve("election"))) {
       RehearsalCrowd crowd =
-          new RehearsalCrowd(manifest, SiteLights.of(LightReader.at(manifest, site.toString())), PATIENCE);
+          new RehearsalCrowd(
+              manifest, SiteLights.of(LightReader.at(manifest, site.toString())), PATIENCE);
       Require.that(
           crowd.run(codes.subList(0, EARLY_MEMBERS), EARLY_MEMBERS).receipts() > 0,
           "no ballot got through, even with no load.");

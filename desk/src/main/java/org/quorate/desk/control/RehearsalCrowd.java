@@ -1,23 +1,24 @@
 package org.quorate.desk.control;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.quorate.base.CpuUse;
-import org.quorate.protocol.roll.Credential;
-import java.time.Duration;
 import org.quorate.base.Futures;
 import org.quorate.net.HttpNetwork;
-import java.io.IOException;
-import java.util.List;
-import org.quorate.protocol.definition.Manifest;
 import org.quorate.net.Network;
-import java.util.Queue;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.SiteLights;
-import java.util.concurrent.ThreadLocalRandom;
-import org.quorate.voter.visit.Verdict;
 import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.visit.Verdict;
+
 /**
  * Members who come at a steady rate, each with the real client and her own connections, and cast
  * random answers at once. Each wait counts from the moment that she was due.
@@ -32,7 +33,13 @@ record RehearsalCrowd(Manifest manifest, SiteLights lights, Duration patience) {
    * @param ownBusy the percentage of its cores that this process used while they came
    */
   record Figures(
-      double offered, int came, int receipts, double perSecond, long medianMs, long p99Ms, int ownBusy) {}
+      double offered,
+      int came,
+      int receipts,
+      double perSecond,
+      long medianMs,
+      long p99Ms,
+      int ownBusy) {}
 
   Figures run(List<String> codes, double perSecond) throws IOException, InterruptedException {
     int cores = Runtime.getRuntime().availableProcessors();

@@ -1,10 +1,10 @@
 package org.quorate.desk.control;
 
+import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.operations.ClusterStatus;
 import org.quorate.operations.LineForecast;
-import java.util.List;
 import org.quorate.operations.Outlook.Service;
 
 /**
@@ -14,7 +14,8 @@ import org.quorate.operations.Outlook.Service;
  * @param ballots on the board at its end
  * @param waitMs the most that it saw, as are the next two
  */
-record Span(long from, long to, Service service, long ballots, long waitMs, long waiting, int busy) {
+record Span(
+    long from, long to, Service service, long ballots, long waitMs, long waiting, int busy) {
   /** One look. It covers the time since the one before. */
   static Span of(long from, long to, ClusterStatus status, long ballotsBefore) {
     LineForecast line = status.outlook().line();
@@ -61,6 +62,12 @@ record Span(long from, long to, Service service, long ballots, long waitMs, long
         bytes,
         in ->
             new Span(
-                in.u64(), in.u64(), in.oneOf(List.of(Service.values())), in.u64(), in.u64(), in.u64(), in.u8()));
+                in.u64(),
+                in.u64(),
+                in.oneOf(List.of(Service.values())),
+                in.u64(),
+                in.u64(),
+                in.u64(),
+                in.u8()));
   }
 }

@@ -1,26 +1,27 @@
 package org.quorate.desk.control;
 
-import org.quorate.operations.BrowserReach;
-import org.quorate.operations.ClusterStatus;
-import java.nio.file.Files;
-import org.quorate.base.FolderDisk;
-import java.io.IOException;
-import java.time.Instant;
-import org.quorate.operations.LineForecast;
-import java.util.List;
-import java.util.Map;
-import org.quorate.operations.Margin;
-import org.quorate.operations.Outlook;
-import java.nio.file.Path;
-import org.quorate.results.scrutiny.Scrutiny;
-import java.util.Set;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.FolderDisk;
+import org.quorate.operations.BrowserReach;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.operations.LineForecast;
+import org.quorate.operations.Margin;
+import org.quorate.operations.Outlook;
 import org.quorate.operations.Outlook.Service;
+import org.quorate.results.scrutiny.Scrutiny;
 import org.quorate.results.scrutiny.Scrutiny.Spell;
 
 class HistoryTest {
@@ -43,14 +44,28 @@ class HistoryTest {
     Margin margin = new Margin(1, 1, List.of());
     LineForecast line = new LineForecast(LineForecast.Ending.NO_LINE, 0, waitMs, 0, 0, 50, 0);
     Outlook outlook =
-        new Outlook(service, margin, margin, line, new BrowserReach(Set.of(), Map.of(), List.of(), false));
+        new Outlook(
+            service, margin, margin, line, new BrowserReach(Set.of(), Map.of(), List.of(), false));
     for (int second = from; second <= to; second++) {
       ballots += rate;
       boolean seen = service != Service.UNSEEN;
       history.note(
           new ClusterStatus(
-              1, "election", ClusterStatus.Phase.OPEN, OPENS, List.of(), 9, seen ? ballots : 0, seen ? 1 : 0, 0,
-              List.of(), List.of(), List.of(), List.of(), List.of(), outlook),
+              1,
+              "election",
+              ClusterStatus.Phase.OPEN,
+              OPENS,
+              List.of(),
+              9,
+              seen ? ballots : 0,
+              seen ? 1 : 0,
+              0,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              outlook),
           OPENS.plusSeconds(second));
     }
   }
@@ -75,7 +90,9 @@ class HistoryTest {
       assertEquals(List.of(spell(150, 160)), told.unseen());
       assertEquals(List.of(spell(0, 10), spell(140, 143)), told.unwatched());
       assertEquals(
-          List.of(new Scrutiny.Wait(spell(124, 140), 24_000), new Scrutiny.Wait(spell(143, 150), 6_000)),
+          List.of(
+              new Scrutiny.Wait(spell(124, 140), 24_000),
+              new Scrutiny.Wait(spell(143, 150), 6_000)),
           told.longestWaits());
     }
   }
@@ -90,7 +107,8 @@ class HistoryTest {
     Files.write(copy, new byte[] {0, 0, 0, 42, 7}, StandardOpenOption.APPEND);
     Files.move(copy, dir.resolve("history"), StandardCopyOption.REPLACE_EXISTING);
     try (History history = open()) {
-      assertEquals(List.of(spell(100, 200)), history.tell(CODES, OPENS, OPENS.plusSeconds(200)).unwatched());
+      assertEquals(
+          List.of(spell(100, 200)), history.tell(CODES, OPENS, OPENS.plusSeconds(200)).unwatched());
     }
   }
 

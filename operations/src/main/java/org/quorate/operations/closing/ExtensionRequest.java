@@ -4,6 +4,7 @@ import java.util.Base64;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.standing.ExtensionCall;
 import org.quorate.protocol.roll.OfficeNote;
+
 /** The office's signed wish for a later close, as one word for an operator's command line. */
 public final class ExtensionRequest {
   private ExtensionRequest() {}

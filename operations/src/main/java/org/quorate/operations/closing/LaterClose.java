@@ -1,6 +1,5 @@
 package org.quorate.operations.closing;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.election.AuthorityKeyring;
@@ -116,7 +116,8 @@ public final class LaterClose {
           "the deadline is %s, and can only be moved later.".formatted(text.apply(current)));
     }
     if (!deadline.isAfter(now)) {
-      throw new IllegalArgumentException(text.apply(deadline) + " has passed. Choose a later time.");
+      throw new IllegalArgumentException(
+          text.apply(deadline) + " has passed. Choose a later time.");
     }
     Instant furthest = (current.isAfter(now) ? current : now).plus(LONGEST_STEP);
     if (deadline.isAfter(furthest)) {

@@ -1,13 +1,14 @@
 package org.quorate.protocol.roll;
 
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
+import org.quorate.group.VerifyingKey;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.encoding.Label;
-import org.quorate.base.Malformed;
-import org.quorate.protocol.definition.Manifest;
-import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.definition.Parameters;
-import org.quorate.group.VerifyingKey;
+
 /**
  * A statement by an election's office, signed with a registrar's key in the roll. Every desk has
  * that key. A note binds nobody, and is never in the log.

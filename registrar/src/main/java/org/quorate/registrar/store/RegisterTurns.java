@@ -1,6 +1,5 @@
 package org.quorate.registrar.store;
 
-import org.quorate.protocol.roll.MemberKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.registrar.migration.EarlierBackup;
 import org.slf4j.LoggerFactory;
 
@@ -277,7 +277,8 @@ public final class RegisterTurns implements AutoCloseable {
   public MemberKey registrarsKey() throws IOException {
     handles.readLock().lock();
     try (RegisterTables tables = connect()) {
-      return MemberKey.derive(manifest, List.of(RegisterFormat.key(tables.head, manifest))).getFirst();
+      return MemberKey.derive(manifest, List.of(RegisterFormat.key(tables.head, manifest)))
+          .getFirst();
     } finally {
       handles.readLock().unlock();
     }

@@ -2,11 +2,12 @@ package org.quorate.results.scrutiny;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.quorate.protocol.definition.QuestionCount.Decision;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionCount.Decision;
+
 /**
  * The fewest further ballots that could change a question's decisions, if all went one way. A court
  * sets it against the members who were shut out. With weights, it is their weight.
@@ -65,6 +66,7 @@ final class DecisionMargin {
     return places >= points.size()
         ? Optional.empty()
         : Optional.of(
-            Math.max(1, Math.ceilDiv(points.get(places - 1) - points.get(places), mostForOneBallot)));
+            Math.max(
+                1, Math.ceilDiv(points.get(places - 1) - points.get(places), mostForOneBallot)));
   }
 }

@@ -1,14 +1,15 @@
 package org.quorate.results.scrutiny;
 
-import org.quorate.protocol.entries.Amendment;
-import org.quorate.audit.Breakdown;
 import java.time.Duration;
-import org.quorate.results.ElectionResult;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.audit.Breakdown;
 import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.results.ElectionResult;
 import org.quorate.results.QuestionResult;
+
 /**
  * All the figures of a scrutineer's report.
  *

@@ -1,17 +1,19 @@
 package org.quorate.results.scrutiny;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.Base64;
-import org.quorate.results.ElectionResult;
 import org.quorate.base.Json;
-import tools.jackson.databind.JsonNode;
+import org.quorate.base.Require;
+import org.quorate.net.Release;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.OfficeNote;
 import org.quorate.registrar.OfficeSigner;
-import org.quorate.net.Release;
-import org.quorate.base.Require;
+import org.quorate.results.ElectionResult;
 import org.quorate.tlog.Sha256;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import tools.jackson.databind.JsonNode;
+
 /**
  * A signed report: its page, a comment with its figures, and a comment with the office's signature
  * on the SHA-256 of all before it.

@@ -1,20 +1,23 @@
 package org.quorate.results.scrutiny;
 
-import java.util.ArrayList;
-import java.time.format.DateTimeFormatter;
-import org.quorate.election.DisplayText;
+import static java.util.stream.Collectors.joining;
+
 import java.time.Duration;
-import org.quorate.voter.site.HtmlFile;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.quorate.election.DisplayText;
 import org.quorate.election.SafeText;
-import java.time.ZoneId;
 import org.quorate.election.Zones;
-import static java.util.stream.Collectors.joining;
 import org.quorate.results.scrutiny.Scrutiny.Spell;
+import org.quorate.voter.site.HtmlFile;
 
-/** A {@link Scrutiny} in English, as a page to print and as text. Both are functions of it alone. */
+/**
+ * A {@link Scrutiny} in English, as a page to print and as text. Both are functions of it alone.
+ */
 public final class ScrutinyPage {
   private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
 
@@ -49,11 +52,13 @@ public final class ScrutinyPage {
         "heading", part.heading,
         "source", part.source,
         "note", part.note,
-        "rows", part.rows.stream().map(row -> Map.of("label", row.label, "value", row.value)).toList());
+        "rows",
+            part.rows.stream().map(row -> Map.of("label", row.label, "value", row.value)).toList());
   }
 
   public String text() {
-    List<String> lines = new ArrayList<>(List.of(report.proven().title() + " (times in " + zone + ")"));
+    List<String> lines =
+        new ArrayList<>(List.of(report.proven().title() + " (times in " + zone + ")"));
     for (Part part : parts()) {
       lines.add("");
       lines.add("%s [%s]".formatted(part.heading, part.source));
@@ -96,7 +101,10 @@ public final class ScrutinyPage {
             "All were down, or the desk was cut off from them.",
             desk.unseen()));
     parts.add(
-        spells("When the desk was not watching", "It knows nothing of these times.", desk.unwatched()));
+        spells(
+            "When the desk was not watching",
+            "It knows nothing of these times.",
+            desk.unwatched()));
     parts.add(
         said(
             "The longest waits",
@@ -104,7 +112,10 @@ public final class ScrutinyPage {
             desk.longestWaits().isEmpty()
                 ? List.of(new Row("Waits of 5 s or more", "none seen"))
                 : desk.longestWaits().stream()
-                    .map(one -> new Row(between(one.spell()), length(Duration.ofMillis(one.longestMs()))))
+                    .map(
+                        one ->
+                            new Row(
+                                between(one.spell()), length(Duration.ofMillis(one.longestMs()))))
                     .toList()));
     return parts;
   }
@@ -153,7 +164,9 @@ public final class ScrutinyPage {
 
   private Part spells(String heading, String note, List<Spell> all) {
     List<Row> rows = new ArrayList<>();
-    all.stream().limit(MOST_ROWS).forEach(one -> rows.add(new Row(between(one), length(one.length()))));
+    all.stream()
+        .limit(MOST_ROWS)
+        .forEach(one -> rows.add(new Row(between(one), length(one.length()))));
     if (all.size() > MOST_ROWS) {
       rows.add(count("Later spells, not listed", all.size() - MOST_ROWS));
     }

@@ -1,13 +1,15 @@
 package org.quorate.results.scrutiny;
 
-import org.quorate.protocol.definition.CountingMethod;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.util.List;
-import org.quorate.protocol.definition.Majority;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.quorate.protocol.definition.CountingMethod;
+import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+
 class DecisionMarginTest {
   private static QuestionCount count(QuestionRule rule, long cast, Long... counts) {
     return QuestionCount.of(rule, cast, List.of(counts), true);
@@ -45,14 +47,18 @@ class DecisionMarginTest {
   void pointsAreDividedByWhatOneBallotCanGive() {
     QuestionRule scored = QuestionRule.counted(CountingMethod.SCORE, List.of("A", "B", "C"), 1, 5);
     List<QuestionCount.Decision> first =
-        List.of(QuestionCount.Decision.LOST, QuestionCount.Decision.CARRIED, QuestionCount.Decision.LOST);
+        List.of(
+            QuestionCount.Decision.LOST,
+            QuestionCount.Decision.CARRIED,
+            QuestionCount.Decision.LOST);
     assertMargin(3, new QuestionCount(scored, List.of(89L, 100L, 2L), 30, 0, first, List.of(), 0));
   }
 
   @Test
   void thereIsNoneWithoutAQuorumOrAWayToWin() {
     QuestionRule half = QuestionRule.yesOrNo(false, Majority.MORE_THAN_HALF);
-    assertEquals(Optional.empty(), DecisionMargin.of(QuestionCount.of(half, 9, List.of(6L), false)));
+    assertEquals(
+        Optional.empty(), DecisionMargin.of(QuestionCount.of(half, 9, List.of(6L), false)));
     QuestionRule all = QuestionRule.yesOrNo(false, Majority.atLeast(1, 1));
     assertEquals(Optional.empty(), DecisionMargin.of(count(all, 9, 8L)));
   }
