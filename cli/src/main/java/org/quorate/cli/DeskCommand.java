@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.lab.drill.workload.Target.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
