@@ -701,3 +701,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2402](B2402.md) | `host status` gives a close that has been moved | fixed |
 | [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |
 | [B2421](B2421.md) | A worker in a process of its own never goes on duty | fixed |
+| [B2640](B2640.md) | `status` and the desk say that all is well, one failure from a stop or with no browser let in | fixed |
+| [B2641](B2641.md) | Nobody can list who voted once the nodes are off | fixed |
+| [B2642](B2642.md) | A status page waits for its slowest node, and shows the first deadline meanwhile | fixed |

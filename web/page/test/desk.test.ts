@@ -26,7 +26,7 @@ test("no page of the desk is wider than a phone", async (t) => {
   };
 
   assert.ok((await width(filled("search"))) > PHONE.viewport.width);
-  for (const name of ["search", "member", "approvals", "overview", "log", "staff"]) {
+  for (const name of ["search", "member", "approvals", "overview", "control", "log", "staff"]) {
     const styled = `<style>${read("desk.css")}</style><main>${filled(name)}</main>`;
     assert.equal(await width(styled), PHONE.viewport.width, name);
   }

@@ -1,12 +1,15 @@
 // A vote on standing services, whose nodes a browser tells apart by their paths.
 import assert from "node:assert/strict";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createHash } from "node:crypto";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { bundleInto } from "../bundle.ts";
-import { at } from "../src/protocol/bytes.ts";
-import { answer, cast, launch, newDevice } from "./support/browser.ts";
+import { readAnnouncement } from "../src/protocol/announcement.ts";
+import { at, Invalid } from "../src/protocol/bytes.ts";
+import { readManifest } from "../src/protocol/manifest.ts";
+import { answer, cast, launch, newDevice, press } from "./support/browser.ts";
 import { makeCertificate } from "./support/certificate.ts";
 import { eventually, freeAddresses, quorate, startQuorate, stop } from "./support/programs.ts";
 import { serve } from "./support/static-site.ts";
@@ -18,6 +21,7 @@ test("her link wakes a sleeping vote, and she gets her receipt", async (t) => {
   const folder = mkdtempSync(join(tmpdir(), "quorate-hosted-"));
   const path = (name: string) => join(folder, name);
   const addresses = (await freeAddresses(4)).map((it) => it.replace("127.0.0.1", "localhost"));
+  const deskAt = await freeAddresses(2);
   const trusted = await makeCertificate(folder, "DNS:localhost,DNS:cast.localhost");
   const organiser = await quorate("election", "organiser", path("key"), "--name", "Kestrel");
   const lines = await Promise.all(
@@ -94,4 +98,54 @@ ${tables("authority", lines.slice(0, 3))}${tables("replica", lines)}`,
   await answer(page, () => true);
   t.diagnostic(`cast in ${await cast(page)} ms`);
   assert.equal(await page.getByRole("definition").first().textContent(), "1");
+
+  await t.test("the officer extends it from her live page, and the member is told", async (t) => {
+    const added = await quorate("desk", "add", "olive", "--officer", ...registrar);
+    const desk = startQuorate(
+      [
+        ...["desk", "serve", ...registrar, "--listen", at(deskAt, 0), "--site", site.address],
+        ...["--site-folder", path("site"), "--smtp", `smtp://${at(deskAt, 1)}`],
+        ...["--from", "vote@example.org"],
+      ],
+      "ignore",
+    );
+    t.after(() => stop(desk));
+    const room = await newDevice(browser);
+    await eventually("the desk", () => room.goto(`http://${at(deskAt, 0)}/`));
+    await room.getByLabel("Name").fill("olive");
+    await room.getByLabel("Password").fill(at(/Password +(\S+)/.exec(added) ?? [], 1));
+    await press(room, "Sign in");
+    await eventually("the control room", async () =>
+      (await room.goto(`http://${at(deskAt, 0)}/control`))?.ok(),
+    );
+    // The desk's Java does not trust this test's certificate.
+    await room.getByText("Browsers refuse every authority").waitFor();
+    await press(room, "Ask for a later deadline");
+    const request = (await room.locator("#request pre").innerText()).split(" ").slice(-2);
+    const notice = "<b>One hour more</b>";
+    await room.getByLabel("Plain text").fill(notice);
+    for (const host of ["h0", "h1"]) {
+      const vote = path(`${host}/votes/${at(readdirSync(path(`${host}/votes`)), 0)}`);
+      const own = ["--election", `${vote}/election`, "--keys", `${vote}/authority.key`];
+      await quorate("election", "extend", ...own, ...request, "--yes");
+    }
+    await room.locator("#hours").getByText("(extended)").waitFor();
+    await press(room, "Publish a notice");
+    await room.getByRole("button", { name: "Take the notice down" }).waitFor();
+    const other = await newDevice(browser);
+    await other.goto(site.address);
+    await other.getByText(notice).waitFor();
+
+    const manifest = readManifest(
+      readFileSync(path("site/manifest")),
+      createHash("sha256")
+        .update(readFileSync(path("site/manifest")))
+        .digest("hex"),
+    );
+    const signed = readFileSync(path("site/announcement"));
+    for (const i of signed.keys()) {
+      const changed = Uint8Array.from(signed, (byte, j) => (j === i ? byte ^ 1 : byte));
+      assert.throws(() => readAnnouncement(manifest, changed), Invalid, `byte ${i}`);
+    }
+  });
 });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Network } from "../src/client/network.ts";
-import { fetchNodes } from "../src/client/nodes.ts";
+import type { Network, Reply } from "../src/client/network.ts";
+import { fetchNodes, type Nodes } from "../src/client/nodes.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
 
 const node = (address: string) => ({ counter: address, servers: [address], workers: [address] });
@@ -58,3 +58,17 @@ for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {
     assert.deepEqual(nodes.replicas, ["up", "up", "up", "faulty"]);
   });
 }
+
+// B2642.
+test("a silent node does not hold up word that members can vote", async () => {
+  const silence = Promise.withResolvers<Reply>();
+  const body = new TextEncoder().encode(JSON.stringify({ election: "id", state: "ready" }));
+  const network: Network = async ({ address }) =>
+    address === "a3" ? silence.promise : { status: 200, body };
+  const early = Promise.withResolvers<Nodes>();
+  const whole = fetchNodes(manifest, network, early.resolve);
+  const { canCast, authorities } = await early.promise;
+  assert.deepEqual([canCast, authorities], [true, ["up", "up", "down"]]);
+  silence.resolve({ status: 200, body });
+  assert.deepEqual((await whole).authorities, ["up", "up", "up"]);
+});

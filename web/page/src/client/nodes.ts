@@ -79,7 +79,7 @@ async function boardOrders(manifest: Manifest, network: Network): Promise<boolea
 /** Milliseconds after which a silent node no longer holds up word of the others. */
 const SOON = 1000;
 
-/** `early` hears that members can vote, if the nodes that answer soon are enough to show it. */
+/** `early` hears that members can vote, whenever the nodes that have answered are enough to show it. */
 export async function fetchNodes(
   manifest: Manifest,
   network: Network,
@@ -87,7 +87,7 @@ export async function fetchNodes(
 ): Promise<Nodes> {
   const heard = new Map<string, Reply>();
   const soFar: Network = async ({ address, path }) => heard.get(address + path) ?? NO_REPLY;
-  const timer = setTimeout(async () => {
+  const timer = setInterval(async () => {
     const nodes = await askNodes(manifest, soFar);
     if (nodes.canCast) early(nodes);
   }, SOON);
@@ -95,7 +95,7 @@ export async function fetchNodes(
     const reply = await network(call);
     heard.set(call.address + call.path, reply);
     return reply;
-  }).finally(() => clearTimeout(timer));
+  }).finally(() => clearInterval(timer));
 }
 
 async function askNodes(manifest: Manifest, network: Network): Promise<Nodes> {

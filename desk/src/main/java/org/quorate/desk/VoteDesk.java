@@ -145,12 +145,12 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
       throws IOException {
     SharedRegister live = new SharedRegister(desk);
     opened.push(live::close);
-    journal.use(desk);
-    journal.level();
-    opened.push(journal::level);
     ControlRoom room =
         new ControlRoom(desk, new ControlRoom.Settings(settings.sentLog(), siteFolder, organiser));
     opened.push(room);
+    journal.use(desk);
+    journal.level();
+    opened.push(journal::level);
     VotingWatch voting = VotingWatch.start(desk.board(), desk.warn());
     opened.push(voting::close);
     var mails = new SingleMails(smtp, messages, site, live.headings());

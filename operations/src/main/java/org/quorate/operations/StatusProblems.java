@@ -142,14 +142,15 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
   Outlook outlook(
       Phase phase, List<Integer> opened, Set<Integer> excluded, boolean orders, LineForecast line) {
     boolean casting = phase != Phase.CLOSED;
-    Margin count =
-        Margin.of(authorities, counting(opened, excluded, casting, orders), definition.threshold());
+    // Until the close, a counter that has lost the board has time to find it again.
+    List<Node> counting = counting(opened, excluded, casting, orders && !casting);
+    Margin count = Margin.of(authorities, counting, definition.threshold());
     StatusLines lines = new StatusLines(authorities);
     // One that the others do not hear gives them no mask, however well it feels.
     List<Node> heard =
         serving().stream().filter(a -> !lines.isOut(a.number(), definition)).toList();
     Margin cast = Margin.of(authorities, heard, neededToCast());
-    Margin board = Margin.of(replicas, ordering(orders), definition.quorum());
+    Margin board = Margin.of(replicas, ordering(), definition.quorum());
     Service service;
     if (!casting) {
       service = isCounted(phase, opened, excluded) ? Service.COUNTED : Service.ENDED;
@@ -169,10 +170,12 @@ record StatusProblems(Definition definition, List<Node> authorities, List<Node> 
   }
 
   /** A board with no quorum cuts off the replicas that are left, and they are not to blame. */
-  private List<Node> ordering(boolean orders) {
+  private List<Node> ordering() {
+    boolean isStalled =
+        replicas.stream().filter(StatusProblems::takesBallots).count() < definition.quorum();
     Predicate<Part> waits = part -> part.isUpBut(NodeFault.Kind.INCOMPLETE, NodeFault.Kind.CUT_OFF);
     return replicas.stream()
-        .filter(one -> takesBallots(one) || (!orders && one.parts().stream().anyMatch(waits)))
+        .filter(one -> takesBallots(one) || (isStalled && one.parts().stream().anyMatch(waits)))
         .toList();
   }
 

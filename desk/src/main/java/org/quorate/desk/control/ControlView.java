@@ -182,7 +182,12 @@ public final class ControlView {
             chart(
                 "wait",
                 Chart.of(spans, from, to, (_, span) -> span.waitMs() / 1e3, 2),
-                line.map(one -> length(one.waitMs() + one.receiptMs())).orElse(""),
+                length(
+                    spans.stream()
+                        .filter(span -> span.to() > to - LATELY / 2)
+                        .mapToLong(Span::waitMs)
+                        .max()
+                        .orElse(0)),
                 " s"),
             chart(
                 "line",
@@ -197,7 +202,7 @@ public final class ControlView {
             chart(
                 "turnout",
                 turnout,
-                "%s (%s)"
+                "%s (%s%%)"
                     .formatted(
                         count(last.ballots()),
                         DisplayText.percent(last.ballots(), members, quorum)),

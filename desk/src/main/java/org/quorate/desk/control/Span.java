@@ -19,12 +19,14 @@ record Span(
   /** One look. It covers the time since the one before. */
   static Span of(long from, long to, ClusterStatus status, long ballotsBefore) {
     LineForecast line = status.outlook().line();
+    // In a lull, servers still quote the last receipts' time.
+    boolean givesReceipts = status.ballots() > ballotsBefore;
     return new Span(
         from,
         to,
         status.outlook().service(),
         status.size() == 0 ? ballotsBefore : status.ballots(),
-        line.waitMs() + Math.max(0, line.receiptMs()),
+        line.waitMs() + (givesReceipts ? Math.max(0, line.receiptMs()) : 0),
         line.waiting(),
         Math.clamp(line.busy(), 0, 100));
   }

@@ -32,6 +32,7 @@ import org.quorate.consensus.Vote;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.BallotRoots;
 import org.quorate.protocol.batch.Roots;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
@@ -44,6 +45,7 @@ import org.quorate.protocol.journal.TermClaim;
 import org.quorate.protocol.journal.Transaction;
 import org.quorate.protocol.journal.TransactionHeader;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.OfficeNote;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchAck;
 import org.quorate.replica.sequencer.BatchHeader;
@@ -216,6 +218,16 @@ final class BoardDecoders extends Samples {
             List.of(election.secrets(1), election.secrets(2), election.secrets(3)));
     MemberKey registrar = amendable.key(amendable.manifest().definition().registrarIndex(1));
     journal(amendable, registrar);
+    Manifest office = amendable.manifest();
+    add(
+        "office-note",
+        OfficeNote.sign(
+            office,
+            registrar,
+            amendable.rollProof(registrar.member()),
+            OfficeNote.Use.REPORT,
+            noise(32)),
+        input -> OfficeNote.verify(office, null, OfficeNote.Use.REPORT, input));
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(
         "standing",

@@ -24,6 +24,9 @@ public final class ScrutinyPage {
   /** The figures in the file have them all. */
   private static final int MOST_ROWS = 200;
 
+  /** With the 3 s that the desk takes to notice, it is as long as a member's request may take. */
+  private static final Duration STALL = Duration.ofSeconds(5);
+
   private record Part(String heading, String source, String note, List<Row> rows) {}
 
   private record Row(String label, String value) {}
@@ -90,11 +93,7 @@ public final class ScrutinyPage {
                 count("Mails whose fate is not known", desk.codes().unknown()),
                 count("Letters made", desk.codes().letters()),
                 count("First codes with neither a mail nor a letter", desk.codes().neither()))));
-    parts.add(
-        spells(
-            "When members could not vote",
-            "Too few nodes worked together. Each time may be up to 5 s late. Nobody can count the members who gave up.",
-            desk.stopped()));
+    parts.add(outages(desk.stopped()));
     parts.add(
         spells(
             "When no node answered the desk",
@@ -160,6 +159,18 @@ public final class ScrutinyPage {
                 + " further ballots that could change this",
             margin == null ? "not defined" : DisplayText.count(margin)));
     return proven(question.text(), isWeighted ? "These figures are weights." : "", rows);
+  }
+
+  private Part outages(List<Spell> all) {
+    List<Spell> lasting = all.stream().filter(one -> one.length().compareTo(STALL) >= 0).toList();
+    Part part =
+        spells(
+            "When members could not vote",
+            "Too few nodes worked together. Each time may be up to 5 s late. Nobody can count the members who gave up.",
+            lasting);
+    part.rows.add(
+        count("Stalls of under 5 s, which a voting page waits out", all.size() - lasting.size()));
+    return part;
   }
 
   private Part spells(String heading, String note, List<Spell> all) {
