@@ -73,6 +73,11 @@ public final class StandingDesk implements Closeable {
     return votes.areResting();
   }
 
+  /** What the organiser's pages of this vote do. */
+  public OrganiserSteps stepsOf(String vote) throws IOException {
+    return votes.get(vote).steps();
+  }
+
   public int sitePort() {
     return sites.port();
   }

@@ -15,10 +15,12 @@ import picocli.CommandLine.Option;
       "%nExamples:",
       "  quorate demo                 cast, close, count and audit, then stop",
       "  quorate demo --out demo-run  also keep the public record and the report",
-      "  quorate demo --serve         keep it open, and print links to vote with"
+      "  quorate demo --serve         links to vote with, and a desk for more votes"
     })
 final class DemoCommand implements Callable<Integer> {
-  @Option(names = "--serve", description = "Keep the election open for voting in a browser.")
+  @Option(
+      names = "--serve",
+      description = "Run a standing service instead: five organisations, a desk, and an open vote.")
   private boolean serve;
 
   @Option(

@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.CountTable;
-import org.quorate.election.Progress;
 import org.quorate.lab.drill.judge.OutputFolder;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.TerminalReport;
@@ -70,9 +69,6 @@ public final class Demo {
               "abandon_share",
               0.01));
 
-  /** Enough for a few people, or a few tries. */
-  private static final int LINKS = 8;
-
   private Demo() {}
 
   /**
@@ -107,7 +103,7 @@ public final class Demo {
     return true;
   }
 
-  /** Keeps an election open, with pages to vote on, until this process is stopped. */
+  /** Runs a standing service with one vote open, until this process is stopped. */
   public static void serve(@Nullable Path keep, int port, PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
     if (keep != null) {
@@ -124,7 +120,7 @@ public final class Demo {
     try {
       serve(folder, true, port, out, progress);
     } catch (IOException e) {
-      progress.println("The demo's files are deleted. To keep its logs, add --out DIR.");
+      progress.println("The demo's files are deleted. To keep them, add --out DIR.");
       throw e;
     } finally {
       Folders.delete(folder);
@@ -134,39 +130,18 @@ public final class Demo {
   private static void serve(
       Path folder, boolean temporary, int port, PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
-    progress.println("Starting 7 authorities and 4 replicas");
+    progress.println("Starting five organisations and a desk");
     try (OutputFolder _ = OutputFolder.claim(folder);
-        LocalRig rig =
-            LocalRig.start(
-                WORKLOAD,
-                QUESTIONS,
-                folder.resolve("cluster"),
-                folder.resolve("logs"),
-                Progress.NONE);
-        DemoSite site = DemoSite.start(rig.manifest(), rig.network(), port)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> clearUp(rig, temporary, folder)));
-      rig.awaitReady();
-      out.println("Election: " + rig.manifest().idHex());
-      out.println("Election folder: " + rig.election().electionDir());
-      out.println("Officer's key: " + rig.election().officerKeyFile());
-      for (int member = 0; member < LINKS; member++) {
-        out.println(
-            "Vote at: "
-                + site.link(rig.election().credentials().credential(member).code(rig.manifest())));
-      }
-      out.println("Status: " + site.address().resolve("status.html"));
-      out.printf(
-          "Close it with: quorate close --election '%s' --keys '%s'%n",
-          rig.election().electionDir(), rig.election().officerKeyFile());
-      out.println("Each link casts one ballot. Press Ctrl-C to stop.");
-      out.flush();
+        DemoFederation all = new DemoFederation(folder, out)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> clearUp(all, temporary, folder)));
+      all.start(port, QUESTIONS.subList(0, 3));
       Thread.sleep(Duration.ofDays(365));
     }
   }
 
-  private static void clearUp(LocalRig rig, boolean delete, Path folder) {
+  private static void clearUp(DemoFederation all, boolean delete, Path folder) {
     try {
-      rig.cluster().close();
+      all.close();
       if (delete) {
         Folders.delete(folder);
       }

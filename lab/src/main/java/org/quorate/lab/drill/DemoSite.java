@@ -1,5 +1,7 @@
 package org.quorate.lab.drill;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -7,38 +9,47 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.quorate.boardclient.lights.LightFeed;
+import org.quorate.base.Futures;
+import org.quorate.desk.prepare.DeskFolder;
+import org.quorate.election.ElectionFolder;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.voter.site.Site;
 
 /**
- * Serves an election's pages on loopback, and relays their requests to the manifest's nodes, whose
- * self-signed certificates no browser trusts.
+ * Stands before a desk's sites on loopback, and relays their pages' requests to each vote's nodes,
+ * whose self-signed certificates no browser trusts.
  *
  * <p>For demonstrations only. It sees the masks in their wrapping, which with her keys are a
  * receipt, and speaks for every node.
  */
-public final class DemoSite implements AutoCloseable {
+final class DemoSite implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
   private static final String RELAY = "relay/";
-  private static final Pattern RELAYED = Pattern.compile("/" + RELAY + "([^/]+)(/[\\w/.,-]*)");
+  private static final Pattern RELAYED =
+      Pattern.compile("/(" + DeskFolder.NAME + ")/" + RELAY + "([^/]+(?:/v1/\\w+)?)(/[\\w/.,-]*)");
 
   /** Another host name means that some other site's page was pointed at this port. */
   private static final Pattern OWN_HOST = Pattern.compile("(127\\.0\\.0\\.1|localhost)(:\\d+)?");
@@ -54,24 +65,22 @@ public final class DemoSite implements AutoCloseable {
   private static final Set<String> RELAYED_HEADERS =
       Set.of(Greeting.LOOK_UP_HEADER, OpenHeaders.TICKET);
 
-  private static final Map<String, String> TYPES =
-      Map.of(
-          "html", "text/html; charset=utf-8",
-          "js", "text/javascript; charset=utf-8",
-          "css", "text/css; charset=utf-8",
-          "json", Response.JSON);
-
-  private final Map<String, byte[]> files;
-  private final Map<String, Endpoint> nodes = new HashMap<>();
+  private final Function<String, Path> sites;
+  private final Map<String, List<Endpoint>> nodes = new ConcurrentHashMap<>();
   private final Network network;
+  private final HttpClient toDesk =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpServer server;
-  private final LightFeed lights;
 
-  private DemoSite(Manifest manifest, Network network, int port) throws IOException {
-    this.files = new ConcurrentHashMap<>(Site.relayed(manifest, RELAY).files());
+  /**
+   * Takes the port, or any free one for 0. The caller closes the network.
+   *
+   * @param sites gives the folder of a vote's site
+   */
+  DemoSite(int port, Network network, Function<String, Path> sites) throws IOException {
     this.network = network;
-    Site.nodes(manifest.definition()).forEach(node -> nodes.put(node.address(), node));
+    this.sites = sites;
     try {
       server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port), 0);
     } catch (BindException | IllegalArgumentException e) {
@@ -80,37 +89,27 @@ public final class DemoSite implements AutoCloseable {
           e);
     }
     server.setExecutor(threads);
-    server.createContext("/", this::handle);
-    lights = LightFeed.start(manifest, network, files::put);
   }
 
-  /** Starts serving on the port, or on any free one for 0. The caller closes the network. */
-  public static DemoSite start(Manifest manifest, Network network, int port) throws IOException {
-    DemoSite site = new DemoSite(manifest, network, port);
-    site.server.start();
-    return site;
+  void start(int deskPort) {
+    server.createContext("/", exchange -> handle(exchange, deskPort));
+    server.start();
   }
 
-  /** The voting page. Beside it are {@code receipt.html} and {@code status.html}. */
-  public URI address() {
+  URI address() {
     return URI.create("http://" + LOOPBACK + ":" + server.getAddress().getPort() + "/");
-  }
-
-  /** The voting page with a member's code in the fragment, which browsers send to no server. */
-  public URI link(String code) {
-    return URI.create(address() + "#" + code);
   }
 
   @Override
   public void close() {
-    lights.close();
+    toDesk.shutdownNow();
     server.stop(0);
     threads.shutdownNow();
   }
 
-  private void handle(HttpExchange exchange) throws IOException {
+  private void handle(HttpExchange exchange, int deskPort) throws IOException {
     try (exchange) {
-      Response response = respond(exchange);
+      Response response = respond(exchange, deskPort);
       exchange.getResponseHeaders().set("content-type", response.type());
       exchange.getResponseHeaders().set("x-content-type-options", "nosniff");
       exchange.getResponseHeaders().set("cache-control", "no-store");
@@ -121,7 +120,7 @@ public final class DemoSite implements AutoCloseable {
     }
   }
 
-  private Response respond(HttpExchange exchange) throws IOException {
+  private Response respond(HttpExchange exchange, int deskPort) throws IOException {
     if (!OWN_HOST
         .matcher(String.valueOf(exchange.getRequestHeaders().getFirst("host")))
         .matches()) {
@@ -129,20 +128,47 @@ public final class DemoSite implements AutoCloseable {
     }
     String path = exchange.getRequestURI().getRawPath();
     Matcher relayed = RELAYED.matcher(path);
-    if (relayed.matches()) {
-      return relay(exchange, relayed.group(1), relayed.group(2));
-    }
-    String name = path.equals("/") ? "index.html" : path.substring(1);
-    byte[] file = files.get(name);
-    if (file == null) {
-      return Response.text(404, "no such page");
-    }
-    String type = TYPES.getOrDefault(name.substring(name.indexOf('.') + 1), Response.BINARY);
-    return new Response(200, type, file, Map.of());
+    return relayed.matches()
+        ? relay(exchange, relayed.group(1), relayed.group(2), relayed.group(3))
+        : fetch(URI.create("http://" + LOOPBACK + ":" + deskPort + path));
   }
 
-  private Response relay(HttpExchange exchange, String address, String path) throws IOException {
-    Endpoint node = nodes.get(address);
+  /** The desk's own file, but a page is told to use the relay. */
+  private Response fetch(URI file) throws IOException {
+    HttpResponse<byte[]> answer =
+        Futures.awaitIo(
+            toDesk.sendAsync(
+                HttpRequest.newBuilder(file).build(), HttpResponse.BodyHandlers.ofByteArray()),
+            RELAY_TIMEOUT);
+    String type = answer.headers().firstValue("content-type").orElse(Response.BINARY);
+    byte[] body =
+        type.startsWith("text/html")
+            ? new String(answer.body(), UTF_8)
+                .replace("data-relay=\"\"", "data-relay=\"" + RELAY + "\"")
+                .getBytes(UTF_8)
+            : answer.body();
+    return new Response(
+        answer.statusCode(),
+        type,
+        body,
+        answer.headers().firstValue("location").map(to -> Map.of("location", to)).orElse(Map.of()));
+  }
+
+  private List<Endpoint> nodesOf(String vote) throws IOException {
+    Path site = sites.apply(vote);
+    if (!nodes.containsKey(vote) && Files.exists(site.resolve("manifest"))) {
+      nodes.put(vote, Site.nodes(ElectionFolder.readManifest(site).definition()));
+    }
+    return nodes.getOrDefault(vote, List.of());
+  }
+
+  private Response relay(HttpExchange exchange, String vote, String address, String path)
+      throws IOException {
+    Endpoint node =
+        nodesOf(vote).stream()
+            .filter(one -> one.address().equals(address))
+            .findFirst()
+            .orElse(null);
     if (node == null) {
       return Response.text(404, "not a node of this election");
     }

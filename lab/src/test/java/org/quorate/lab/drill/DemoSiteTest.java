@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -25,18 +24,17 @@ import org.quorate.protocol.definition.Manifest;
 
 class DemoSiteTest {
   private final List<String> asked = new CopyOnWriteArrayList<>();
-  private final List<String> askedForLights = new CopyOnWriteArrayList<>();
 
   @Test
   void itRelaysToTheElectionsNodesAndNowhereElse(@TempDir Path folder) throws Exception {
-    Manifest manifest = LocalElection.offline(3, 4).members(2).create(folder).folder().manifest();
+    LocalElection election = LocalElection.offline(3, 4).members(2).create(folder);
+    Manifest manifest = election.folder().manifest();
     var worker = manifest.definition().replica(1).workers().getFirst();
     String server = manifest.definition().authority(1).servers().getFirst();
     try (Network nodes = onlyCheckpoints();
-        DemoSite site = DemoSite.start(manifest, nodes, 0);
+        DemoSite site = new DemoSite(0, nodes, _ -> election.electionDir());
         HttpClient http = HttpClient.newHttpClient()) {
-      assertEquals(200, status(http, site, ""));
-      assertEquals(404, status(http, site, "page.html"));
+      site.start(0);
       assertEquals(404, status(http, site, "relay/" + worker.peerAddress() + "/checkpoint"));
       assertEquals(List.of(), asked);
       assertEquals(200, status(http, site, "relay/" + worker.address() + "/checkpoint"));
@@ -45,24 +43,12 @@ class DemoSiteTest {
     }
   }
 
-  @Test
-  void itGathersAndServesLights(@TempDir Path folder) throws Exception {
-    Manifest manifest = LocalElection.offline(3, 4).members(2).create(folder).folder().manifest();
-    try (Network nodes = onlyCheckpoints();
-        DemoSite site = DemoSite.start(manifest, nodes, 0);
-        HttpClient http = HttpClient.newHttpClient()) {
-      Eventually.sees("the lights", () -> status(http, site, "lights"), status -> status == 200);
-      assertEquals(
-          manifest.definition().authority(1).servers().getFirst(), askedForLights.getFirst());
-    }
-  }
-
   /** Opens no socket: it answers a request for the checkpoint, and fails any other. */
   private Network onlyCheckpoints() {
     return new ForwardingNetwork(HttpNetwork.client(1)) {
       @Override
       public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-        (request.path().startsWith("/light") ? askedForLights : asked).add(to.address());
+        asked.add(to.address());
         return request.path().equals("/checkpoint")
             ? Response.text(200, "a head").now()
             : CompletableFuture.failedFuture(new Unreachable("connection refused", false));
@@ -71,7 +57,7 @@ class DemoSiteTest {
   }
 
   private static int status(HttpClient http, DemoSite site, String path) throws Exception {
-    var request = HttpRequest.newBuilder(site.address().resolve("/" + path)).build();
+    var request = HttpRequest.newBuilder(site.address().resolve("/bcdfghjk/" + path)).build();
     return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
   }
 }

@@ -59,8 +59,7 @@ public final class Site {
   /** Each page's kind, by its file's name. */
   private final Map<String, String> kinds;
 
-  private Site(Manifest manifest, List<SiteLanguage> languages, String relay, String origins)
-      throws IOException {
+  private Site(Manifest manifest, List<SiteLanguage> languages, String origins) throws IOException {
     kinds = PAGES;
     for (String name :
         List.of("page.js", "worker.js", "no-store.js", "old-browser.js", "page.css")) {
@@ -89,7 +88,6 @@ public final class Site {
         Map.of(
             "id", manifest.idHex(),
             "edition", Long.toHexString(edition.getValue()),
-            "relay", relay,
             "origins", origins,
             "languages", languages.stream().map(SiteLanguage::tag).collect(Collectors.joining(" ")),
             "explained", Boolean.toString(languages.getFirst().explanations().isPresent()),
@@ -149,13 +147,7 @@ public final class Site {
         .forEach(address -> origins.add(" https://" + Entrance.CAST_PREFIX + address));
     List<SiteLanguage> languages =
         SiteLanguage.all(manifest.definition(), translations, explanations);
-    return new Site(manifest, languages, "", String.join("", origins));
-  }
-
-  /** Pages that reach a node at {@code relay + host:port} on their own host. */
-  public static Site relayed(Manifest manifest, String relay) throws IOException {
-    return new Site(
-        manifest, SiteLanguage.all(manifest.definition(), List.of(), List.of()), relay, "");
+    return new Site(manifest, languages, String.join("", origins));
   }
 
   public static byte[] englishTexts() throws IOException {
