@@ -86,7 +86,6 @@ public final class CredentialSeed {
     return credentials(new int[] {member}).getFirst();
   }
 
-  /** Much cheaper than one call a member. */
   public List<Credential> credentials(int[] members) {
     List<byte[]> secrets =
         Arrays.stream(members)

@@ -35,6 +35,7 @@ public final class AddressBook {
   private final Definition definition;
   private final SortedMap<Party, Notice> notices;
   private final List<List<Endpoint>> servers = new ArrayList<>();
+  private final List<List<Integer>> serverNumbers = new ArrayList<>();
   private final List<List<Definition.Worker>> workers = new ArrayList<>();
   private final List<List<Endpoint>> publicPorts = new ArrayList<>();
   private final List<List<Endpoint>> peerPorts = new ArrayList<>();
@@ -70,6 +71,7 @@ public final class AddressBook {
       Definition.Authority own = definition.authority(j);
       Party party = new Party(true, j);
       servers.add(endpoints(party, own.pin(), numberedServers(j).values().stream()));
+      serverNumbers.add(List.copyOf(numberedServers(j).keySet()));
       endpoints(party, own.pin(), Stream.of(own.counter()));
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
@@ -127,6 +129,11 @@ public final class AddressBook {
       all.putAll(notice.addedServers());
     }
     return all;
+  }
+
+  /** Those numbers, in ascending order. */
+  public List<Integer> serverNumbers(int authority) {
+    return serverNumbers.get(authority - 1);
   }
 
   public List<Definition.Worker> workers(int replica) {

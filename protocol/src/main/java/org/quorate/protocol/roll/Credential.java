@@ -65,22 +65,22 @@ public final class Credential {
 
   /** Rebuilds a credential from {@link #member} and {@link #secret}. */
   public static Credential of(Manifest manifest, int member, byte[] secret) {
-    return of(manifest.parameters(), member, secret);
+    return of(manifest.parameters().members(), member, secret);
   }
 
   /** Rebuilds many. */
   public static List<Credential> ofAll(Definition definition, int[] members, List<byte[]> secrets) {
-    Parameters parameters = definition.parameters();
     List<Credential> credentials = new ArrayList<>(members.length);
     for (int i = 0; i < members.length; i++) {
-      credentials.add(of(parameters, members[i], secrets.get(i)));
+      credentials.add(of(definition.rollSize(), members[i], secrets.get(i)));
     }
     return credentials;
   }
 
-  private static Credential of(Parameters parameters, int member, byte[] secret) {
+  private static Credential of(int rollSize, int member, byte[] secret) {
     Sizes.require(secret, SECRET_BYTES, "a credential's secret");
-    return new Credential(parameters.checkMember(member), secret.clone());
+    return new Credential(
+        Parameters.within(member, 0, rollSize - 1, "a member's index"), secret.clone());
   }
 
   /**

@@ -3,9 +3,6 @@ package org.quorate.voter.casting;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -21,8 +18,6 @@ final class MemberPage {
   final LightView lights;
   final Mailbox mailbox;
   private final Directory directory;
-  private @Nullable AddressBook numbered;
-  private List<List<Integer>> servers = List.of();
 
   private final AtomicReference<String> noticesRead = new AtomicReference<>("");
 
@@ -60,15 +55,7 @@ final class MemberPage {
   }
 
   List<Integer> servers(int authority) {
-    AddressBook book = directory.book();
-    if (!book.equals(numbered)) {
-      numbered = book;
-      servers =
-          IntStream.rangeClosed(1, election.authorities())
-              .mapToObj(j -> List.copyOf(book.numberedServers(j).keySet()))
-              .toList();
-    }
-    return servers.get(authority - 1);
+    return directory.book().serverNumbers(authority);
   }
 
   private static Election election(Manifest manifest) {

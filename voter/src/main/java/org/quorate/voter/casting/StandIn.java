@@ -4,6 +4,8 @@ import org.quorate.boardclient.reading.Proven;
 import org.quorate.group.Schnorr;
 import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 
 /**
  * What a load generator puts in the place of a device's cryptography. Only the lab has one. Each
@@ -11,6 +13,8 @@ import org.quorate.protocol.masking.Voter;
  */
 public interface StandIn {
   Voter voter();
+
+  MemberKey key(Credential credential);
 
   UnwrapKey unwrapKey();
 

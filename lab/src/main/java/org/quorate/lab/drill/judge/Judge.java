@@ -133,7 +133,8 @@ public record Judge(
                         traces.stream().map(MachineTrace.WithSteps::steps),
                         loads.stream().map(LoadSummary::steps))
                     .toList(),
-                officer.talliedS()),
+                officer.talliedS(),
+                loads.stream().map(LoadSummary::lateMs).toList()),
             notes(loads, history, allNotes));
     Reports.write(report, out);
     return report;
@@ -236,7 +237,7 @@ public record Judge(
     Map<String, Long> counters = new TreeMap<>();
     for (LoadSummary load : loads) {
       load.counters().forEach((name, count) -> Counters.join(counters, name, count));
-      Counters.join(counters, Counters.MAX_LAG_MS, load.maxLagMs());
+      Counters.join(counters, Counters.MAX_LAG_MS, load.lateMs().stream().reduce(0, Math::max));
     }
     return counters;
   }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * silence, and add tries until none got through (journal/bugs/B2380.md).
  */
 final class Loop {
-  private static final long TURN_NANOS = 2_000_000;
+  private static final long TURN_NANOS = Long.getLong("turn", 2) * 1_000_000;
   private static final int BUFFER_BYTES = 32 << 10;
 
   /** Each key's attachment is the task to run when it is ready. */

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.quorate.base.Futures;
 import org.quorate.net.Network;
+import org.quorate.protocol.lights.LightFile;
 import org.quorate.voter.casting.SiteLights;
 import org.quorate.voter.casting.SiteLights.Reading;
 
@@ -17,7 +18,7 @@ import org.quorate.voter.casting.SiteLights.Reading;
 final class CachingHost {
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
-  private record Entry(long askedAt, CompletableFuture<Reading> reading) {}
+  private record Entry(long askedAt, CompletableFuture<Reading> reading, CompletableFuture<Reading> believed) {}
 
   private final SiteLights site;
   private final Map<String, Entry> entries = new HashMap<>();
@@ -27,16 +28,20 @@ final class CachingHost {
     this.site = site;
   }
 
-  /** The host as a voter sees it from so far away. */
-  SiteLights from(Network timers, Duration roundTrip) {
+  /**
+   * The host as a voter sees it from so far away. A lean voter leaves the lights' signatures to the
+   * site, which has checked them, and to the real voters.
+   */
+  SiteLights from(Network timers, Duration roundTrip, boolean isReal) {
     return new SiteLights() {
       @Override
       public CompletableFuture<Reading> read(String name) {
         reads.increment();
         // On her own loop, which is where her next request leaves from.
         CompletableFuture<Reading> there = new CompletableFuture<>();
+        Entry entry = cached(name);
         Futures.then(
-            cached(name), (reading, _) -> timers.after(roundTrip, () -> there.complete(reading)));
+            isReal ? entry.reading : entry.believed, (reading, _) -> timers.after(roundTrip, () -> there.complete(reading)));
         return there;
       }
 
@@ -51,13 +56,19 @@ final class CachingHost {
     return reads.sum();
   }
 
-  private synchronized CompletableFuture<Reading> cached(String name) {
+  private synchronized Entry cached(String name) {
     long now = System.nanoTime();
     Entry entry = entries.get(name);
     if (entry == null || now - entry.askedAt >= MAX_AGE.toNanos()) {
-      entry = new Entry(now, site.read(name));
+      CompletableFuture<Reading> reading = site.read(name);
+      entry = new Entry(now, reading, reading.thenApply(CachingHost::believed));
       entries.put(name, entry);
     }
-    return entry.reading;
+    return entry;
+  }
+
+  private static Reading believed(Reading reading) {
+    LightFile file = reading.file();
+    return file == null ? reading : new Reading(LightFile.of(file.lights(), file.notices()), true);
   }
 }

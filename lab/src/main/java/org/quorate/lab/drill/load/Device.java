@@ -25,4 +25,7 @@ interface Device {
 
   /** She loads the page again. A booth keeps its connections, so nothing changes there. */
   default void reload() {}
+
+  /** Her attempts have been recorded. */
+  default void leave() {}
 }

@@ -70,16 +70,16 @@ final class Homes {
     this.realRoundTrip = realRoundTrip;
   }
 
-  /** Plays one visit on a device of its own, and closes its connections once they are quiet. */
-  void visit(int member, Function<Device, CompletableFuture<Void>> visit) {
+  /** A device of her own, which has no connection yet. */
+  Device of(int member) {
     Home home = new Home(member);
     present.add(home);
-    Futures.then(visit.apply(home).thenCompose(_ -> home.client().quiet()), (_, _) -> home.leave());
+    return home;
   }
 
   /** Ends every visit, so that those who were never answered count too. */
   Map<String, Long> finish() {
-    present.forEach(Home::leave);
+    present.forEach(Home::end);
     synchronized (connections) {
       return Map.of(
           Counters.VISITS,
@@ -154,7 +154,13 @@ final class Homes {
       client = asPage(client.reloaded(timed()));
     }
 
-    synchronized void leave() {
+    /** Her connections close once they are quiet. */
+    @Override
+    public void leave() {
+      Futures.then(client().quiet(), (_, _) -> end());
+    }
+
+    synchronized void end() {
       if (present.remove(this)) {
         hangUp();
         synchronized (connections) {
@@ -173,7 +179,7 @@ final class Homes {
     }
 
     private VotingClient asPage(VotingClient hers) {
-      return hers.readingLights(lights.from(own.network, roundTrip));
+      return hers.readingLights(lights.from(own.network, roundTrip, isReal));
     }
 
     private void hangUp() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +38,14 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.SiteLights;
-import org.quorate.voter.casting.StandIn;
+import org.quorate.base.Futures;
+import java.util.concurrent.atomic.AtomicLong;
 import org.quorate.voter.casting.VotingClient;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
 public final class LoadGenerator implements AutoCloseable {
   private static final int PROGRESS_EVERY_MS = 5000;
-  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -52,6 +54,15 @@ public final class LoadGenerator implements AutoCloseable {
   private static final double PER_S_FOR_A_LOOP = 100;
 
   private static final double PER_S_FOR_A_REAL_LOOP = 20;
+
+  /** The voters of so long a time are got ready together, before the first of them comes. */
+  private static final long SLICE_MICROS = 500_000;
+
+  /** A generator that has fallen behind lets in no more than this many at once. */
+  private static final int MOST_COMING = 1000;
+
+  /** Of the heap. A waiting voter took 37 KB, and the collector needs room too. */
+  private static final int BYTES_FOR_A_VOTER = 100_000;
 
   /** The part of the process's files that voters may fill. */
   private static final double VOTERS_FILES = 0.9;
@@ -66,9 +77,13 @@ public final class LoadGenerator implements AutoCloseable {
   private final HttpNetwork network;
   private final LeanNetwork lean;
   private final VotingClient client;
-  private final StandIn standIn;
+  private final OpenDevice standIn;
   private final List<Network> booths;
   private final UsageMeter meter = new UsageMeter();
+
+  /** The voters who are ready, and have not come yet. */
+  private final AtomicLong coming = new AtomicLong();
+
   private Duration roundTrip = Duration.ZERO;
   private volatile @Nullable HistoryRecorder recording;
 
@@ -163,13 +178,14 @@ public final class LoadGenerator implements AutoCloseable {
     HistoryRecorder recorder = new HistoryRecorder(manifest.policy(), clock, scheduled);
     recording = recorder;
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
+    Lateness lateness = new Lateness(clock);
     Visitors visitors =
-        new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
+        new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock, lateness);
     StepTimes steps = new StepTimes(clock::millis);
     CachingHost host = new CachingHost(lights == null ? SiteLights.NONE : SiteLights.of(lights));
     VotingClient open = client.computingBy(standIn);
-    List<Device.Booth> realBooths = boothsOf(client, steps, host);
-    List<Device.Booth> openBooths = boothsOf(open, steps, host);
+    List<Device.Booth> realBooths = boothsOf(client, steps, host, true);
+    List<Device.Booth> openBooths = boothsOf(open, steps, host, false);
     Homes homes =
         new Homes(
             new Homes.Real(network, client, peakPerS() * workload.realPart()),
@@ -180,30 +196,32 @@ public final class LoadGenerator implements AutoCloseable {
             host,
             roundTrip);
     Ticker ticker = new Ticker(clock, recorder, say);
-    clock.sleepUntil(0);
+    Function<Arrival, Device> devices =
+        arrival ->
+            atHome()
+                ? homes.of(arrival.member())
+                : (Schedule.isReal(workload, arrival.member()) ? realBooths : openBooths)
+                    .get(arrival.booth());
+    long lastCastMs = arrivals.stream().mapToLong(Arrival::castMicros).max().orElse(0) / 1000;
+    Patience patience = Patience.of(workload, lastCastMs);
+    clock.sleepUntil(-SLICE_MICROS / 1e6);
     meter.add(sample());
     meter.loadBegins();
-    int maxLagMs = 0;
-    for (Arrival arrival : arrivals) {
-      clock.sleepUntil(arrival.atMicros() / 1e6);
-      maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
-      if (atHome()) {
-        homes.visit(arrival.member(), device -> visitors.visit(arrival, device));
-      } else {
-        var devices = Schedule.isReal(workload, arrival.member()) ? realBooths : openBooths;
-        var _ = visitors.visit(arrival, devices.get(arrival.booth()));
-      }
-      ticker.tick();
-    }
-    long lastCastMs = arrivals.stream().mapToLong(Arrival::castMicros).max().orElse(0) / 1000;
-    Patience patience = Patience.of(workload, Math.max(clock.millis(), lastCastMs));
-    while (recorder.waiting() > 0) {
-      if (patience.hasRunOut(clock.millis(), recorder.lastEndedMs(), recorder::earliestCastMs)) {
-        say.accept("giving up on " + recorder.waiting() + " attempts with no answer");
+    int next = 0;
+    while (next < arrivals.size() || coming.get() > 0 || recorder.waiting() > 0) {
+      if (recorder.waiting() > 0
+          && patience.hasRunOut(clock.millis(), recorder.lastEndedMs(), recorder::earliestCastMs)) {
+        long left = recorder.waiting() + arrivals.size() - next;
+        say.accept("giving up on " + left + " attempts with no answer");
         break;
       }
-      Thread.sleep(POLL);
+      List<Arrival> slice = slice(next, clock.millis() * 1000L, recorder.waiting());
+      send(slice, devices, visitors, lateness);
+      next += slice.size();
       ticker.tick();
+      if (slice.size() < MOST_COMING) {
+        Thread.sleep(POLL);
+      }
     }
     List<AttemptRecord> history = recorder.finish();
     meter.add(sample());
@@ -221,17 +239,66 @@ public final class LoadGenerator implements AutoCloseable {
             counters,
             steps.bySecond(),
             meter.usage().getFirst(),
-            maxLagMs,
+            lateness.bySecond(),
             shortages.found()),
         history);
   }
 
-  private List<Device.Booth> boothsOf(VotingClient voters, StepTimes steps, CachingHost host) {
+  /**
+   * The next voters to get ready, if it is time. With too few files or too little memory there are
+   * none. They then come late, in order, and their waits count from when they were due.
+   */
+  private List<Arrival> slice(int from, long nowMicros, long waiting) {
+    long room =
+        Math.min(MOST_COMING, Runtime.getRuntime().maxMemory() / BYTES_FOR_A_VOTER - waiting - coming.get());
+    boolean isTime =
+        from < arrivals.size() && arrivals.get(from).atMicros() < nowMicros + SLICE_MICROS;
+    int to = from;
+    while (isTime
+        && !lean.isCrowded()
+        && to < Math.min(arrivals.size(), from + room)
+        && arrivals.get(to).atMicros() < nowMicros + 2 * SLICE_MICROS) {
+      to++;
+    }
+    return arrivals.subList(from, to);
+  }
+
+  /** Each starts on her own loop when she is due. */
+  private void send(
+      List<Arrival> slice, Function<Arrival, Device> devices, Visitors visitors, Lateness lateness) {
+    standIn.expect(
+        slice.stream()
+            .map(Arrival::member)
+            .filter(member -> !Schedule.isReal(workload, member))
+            .map(credentials::apply)
+            .toList());
+    for (Arrival arrival : slice) {
+      Device device = devices.apply(arrival);
+      coming.incrementAndGet();
+      lateness.runAt(
+          arrival.atMicros(),
+          device.network(),
+          () -> {
+            try {
+              Futures.then(
+                  visitors.visit(arrival, device),
+                  (_, _) -> {
+                    standIn.forget(arrival.member());
+                    device.leave();
+                  });
+            } finally {
+              coming.decrementAndGet();
+            }
+          });
+    }
+  }
+
+  private List<Device.Booth> boothsOf(VotingClient voters, StepTimes steps, CachingHost host, boolean isReal) {
     return booths.stream()
         .map(
             own ->
                 new Device.Booth(
-                    voters.over(steps.timing(own)).readingLights(host.from(own, Duration.ZERO)),
+                    voters.over(steps.timing(own)).readingLights(host.from(own, Duration.ZERO, isReal)),
                     own))
         .toList();
   }

@@ -21,7 +21,7 @@ import org.quorate.lab.drill.report.Usage;
  * @param receipts some of the receipts as the voters got them, by position
  * @param counters the client's own counts of sessions, retries and the like
  * @param steps how long its voters' requests took, by the second in which they ended
- * @param maxLagMs the most by which it started a voter late; that time counts as her wait
+ * @param lateMs for each second, the most by which it was behind; that counts in its voters' waits
  * @param shortages what it ran short of, in words; its figures then say little about the servers
  */
 public record LoadSummary(
@@ -31,7 +31,7 @@ public record LoadSummary(
     Map<String, Long> counters,
     Map<Integer, Map<String, Histogram>> steps,
     Usage usage,
-    int maxLagMs,
+    List<Integer> lateMs,
     List<String> shortages) {
 
   /** All that one load generator saw. */

@@ -32,6 +32,7 @@ import org.quorate.lab.drill.report.Report.Second;
 import org.quorate.lab.drill.report.Timeline.Period;
 import org.quorate.lab.drill.report.Timeline.Span;
 import org.quorate.lab.drill.time.Breakdown;
+import org.quorate.lab.drill.time.GeneratorLag;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Workload;
@@ -78,6 +79,7 @@ public final class Reports {
             .filter(a -> a.hasReceipt() && a.endedMs() >= workload.warmedS() * 1000)
             .count();
     List<Usage> servers = usage.stream().filter(Usage::ofAServer).toList();
+    Breakdown time = Breakdown.of(workload, seen.faults(), voters, closeS, timings);
     return new Report(
         Report.VERSION,
         workload.name(),
@@ -108,9 +110,9 @@ public final class Reports {
         closeToTallyS == null ? null : round(closeToTallyS),
         seen.accused().stream().sorted().toList(),
         clientCounters,
-        notes,
+        Stream.concat(notes.stream(), GeneratorLag.note(time.generators()).stream()).toList(),
         seconds,
-        Breakdown.of(workload, seen.faults(), voters, closeS, timings));
+        time);
   }
 
   /** Writes report.json and report.html. */

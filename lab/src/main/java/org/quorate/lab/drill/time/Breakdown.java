@@ -16,7 +16,7 @@ import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Workload;
 
 /** Where a drill's time went: the field {@code time} of report.json. */
-public record Breakdown(List<Finish> phases, List<Window> windows, List<MachineTrace> machines) {
+public record Breakdown(List<Finish> phases, List<Window> windows, List<MachineTrace> machines, List<GeneratorLag> generators) {
   /** Changes that are closer than this many seconds begin one window. */
   private static final int SHORTEST_S = 2;
 
@@ -25,12 +25,14 @@ public record Breakdown(List<Finish> phases, List<Window> windows, List<MachineT
    *
    * @param steps each machine's and each generator's, by the second in which they ended
    * @param talliedS when each counter published the tally, by its name
+   * @param lateMs how far each generator was behind in each second, in the order of the shares
    */
   public record Timings(
       List<MachineTrace> machines,
       List<Map<Integer, Map<String, Histogram>>> steps,
-      Map<String, Double> talliedS) {
-    public static final Timings NONE = new Timings(List.of(), List.of(), Map.of());
+      Map<String, Double> talliedS,
+      List<List<Integer>> lateMs) {
+    public static final Timings NONE = new Timings(List.of(), List.of(), Map.of(), List.of());
   }
 
   /** The seconds at which the first, half, 90% and all of the machines had finished a phase. */
@@ -69,7 +71,7 @@ public record Breakdown(List<Finish> phases, List<Window> windows, List<MachineT
           windows.add(
               Window.of(fromS, toS, labels, workload, voters, TimedStep.join(steps), machines));
         });
-    return new Breakdown(phases(machines, timings.talliedS()), windows, machines);
+    return new Breakdown(phases(machines, timings.talliedS()), windows, machines, GeneratorLag.of(timings.lateMs(), voters));
   }
 
   /** Each start or end of a fault or of a phase of arrivals, and the close, by its second. */

@@ -162,8 +162,8 @@ public final class Schedule {
             1 + new Zipf(count, workload.sealerZipf()).draw(drawsOf(workload, member, 7), count));
   }
 
-  /** Mixed, because servers are chosen by member index and a share should use all of them. */
-  private static int shareOf(int member, int shares) {
+  /** Her share, from 1. Mixed, since servers are chosen by member index and it should use all. */
+  public static int shareOf(int member, int shares) {
     return (int) (((member * 0x9E3779B97F4A7C15L) >>> 33) % shares) + 1;
   }
 
