@@ -7,6 +7,11 @@ readonly JAVA_ALWAYS=(-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -XX:+UseCompa
 readonly JAVA_EARLY_KERNELS=(-XX:CompileCommand=quiet
   '-XX:CompileCommand=CompileThresholdScaling,org.quorate.group.Vector*::*,0.02')
 
+# A load generator plays only some thousands of voters, so it compiles early and cheaply.
+# See journal/a-voter-for-a-millisecond.md.
+readonly JAVA_SHORT_LIFE=(-XX:CompileThresholdScaling=0.1 -XX:FreqInlineSize=60 -XX:MaxInlineLevel=5
+  -XX:InlineSmallCode=400 -XX:LoopOptsCount=5 -XX:-UseSuperWord)
+
 # What in JAVA_OPTS replaces the launcher's choice.
 readonly OWN_COLLECTOR='-XX:\+Use[A-Za-z0-9]+GC' OWN_HEAP='-Xm[xsn]|RAM|HeapSize'
 
@@ -31,13 +36,14 @@ machine_mib() {
   echo "$mib"
 } 2>/dev/null
 
-# For choose_jvm_options: sets its $collector and $heap, from its $cores, $mib and $nodes.
+# For choose_jvm_options: sets its $collector and $heap, from the kind $1 and its $cores, $mib and $nodes.
 choose_plain_collector() {
   # Nearly all of a node's objects die young, so it pauses for tens of milliseconds.
   ((cores > 2)) && collector=(-XX:+UseParallelGC) || collector=(-XX:+UseSerialGC)
   # What survives once is a connection, a session or an index, and would only be copied again and again.
   collector+=(-XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1)
   local young=$((cores > 4 ? 768 : 192 * cores))
+  [[ $1 == node ]] || young=768
   heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
   # Touching new pages was two fifths of a busy server's pauses. Doing it at the start takes the
   # memory at once, so it is off unless QUORATE_NODES says that few nodes share the machine.
@@ -83,11 +89,15 @@ choose_jvm_options() {
         # See journal/collectors.md.
         collector=(-XX:+UseZGC) heap=("-Xmx${mib}m" -Xms128m)
       else
-        choose_plain_collector
+        choose_plain_collector "$1"
       fi
       jvm_options+=(-XX:MetaspaceSize=128m)
-      # A node compiles while it serves. Inlining less saves a third of that, for 1% of warm speed.
-      jvm_options+=(-XX:InlineSmallCode=1000)
+      if [[ $1 == node ]]; then
+        # A node compiles while it serves. Inlining less saves a third of that, for 1% of warm speed.
+        jvm_options+=(-XX:InlineSmallCode=1000)
+      else
+        jvm_options+=("${JAVA_SHORT_LIFE[@]}")
+      fi
       ;;
   esac
   # The JVM refuses two collectors, and sizes that do not fit together.

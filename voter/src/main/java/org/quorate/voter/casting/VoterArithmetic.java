@@ -131,7 +131,12 @@ final class VoterArithmetic implements AutoCloseable {
     this.choices = choices;
     this.voter = voter;
     // A batch runs them in this order, so that no cheap step waits for a dear one.
-    derive = new Operation<>(codes -> standIn == null ? MemberKey.derive(manifest, codes) : List.of(standIn.key(codes.getFirst())));
+    derive =
+        new Operation<>(
+            codes ->
+                standIn == null
+                    ? MemberKey.derive(manifest, codes)
+                    : List.of(standIn.key(codes.getFirst())));
     open = new Operation<>(voter::open);
     takeOpen = new Operation<>(voter::takeOpen);
     respond = new Operation<>(voter::respond);

@@ -19,7 +19,7 @@ public record Jvm(List<String> options) {
   /** With ZGC a node needs an archive of its own, whose option then overrides the inherited one. */
   private static final String ASK =
       """
-      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options node &&
+      source "$0/scripts/jdk.sh" && source "$0/scripts/jvm-options.sh" && choose_jvm_options "$2" &&
         if [[ ${jvm_options[*]} == *UseZGC* ]]; then
           lib=${1%/*} && source "$0/scripts/quick-start.sh" && use_quick_start foreground
         fi &&
@@ -28,25 +28,25 @@ public record Jvm(List<String> options) {
 
   /** For each of this many nodes. QUORATE_NODE_OPTS adds options, such as a profiler. */
   public static Jvm sharedBy(int processes, Cores cores) throws IOException {
-    return ask(processes, cores, System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
+    return ask("node", processes, cores, System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
   }
 
   /**
-   * For each of this many load generators, which run as nodes do, but may together use half of the
-   * memory. JAVA_OPTS adds options.
+   * For each of this many load generators, which may together use half of the memory. JAVA_OPTS
+   * adds options.
    */
   public static Jvm forGenerators(int processes, Cores cores) throws IOException {
     String own =
         "-XX:MaxRAMPercentage=%s -XX:+UseCompressedOops %s"
             .formatted(Math.max(1, 50 / processes), System.getenv().getOrDefault("JAVA_OPTS", ""));
-    return ask(processes, cores, own);
+    return ask("load", processes, cores, own);
   }
 
-  private static Jvm ask(int processes, Cores cores, String more) throws IOException {
+  private static Jvm ask(String kind, int processes, Cores cores, String more) throws IOException {
     String home = System.getProperty("quorate.home", ".");
     String firstJar = System.getProperty("java.class.path").split(File.pathSeparator, -1)[0];
     ProcessBuilder shell =
-        new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, firstJar)));
+        new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, firstJar, kind)));
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
     shell.environment().put("QUORATE_NODES", Integer.toString(processes));
     shell.environment().put("JAVA_OPTS", more);

@@ -87,12 +87,18 @@ final class FarSocket {
     }
     loop.buffer.get(0, loop.bytes, 0, count);
     byte[] bytes = oneWayNanos == 0 ? loop.bytes : Arrays.copyOf(loop.bytes, count);
-    afterOneWay(
+    Runnable deliver =
         () -> {
           if (!closed) {
             listener.received(bytes, count);
           }
-        });
+        };
+    if (oneWayNanos == 0) {
+      deliver.run();
+    } else {
+      // On average they have lain in the socket for half a turn, which was part of their way.
+      loop.afterTravel(oneWayNanos - loop.turnNanos / 2, deliver);
+    }
   }
 
   void write(byte[] bytes) {

@@ -33,8 +33,8 @@ public final class LeanNetwork implements AutoCloseable {
   private final AtomicInteger sources = new AtomicInteger();
 
   /** A connection beyond so many sockets replaces an idle one, or else fails. Both are counted. */
-  public LeanNetwork(int threads, int sockets) {
-    loops = IntStream.range(0, threads).mapToObj(i -> new Loop("lean-" + i)).toList();
+  public LeanNetwork(int threads, Duration turn, int sockets) {
+    loops = IntStream.range(0, threads).mapToObj(i -> new Loop("lean-" + i, turn)).toList();
     this.sockets = sockets;
     files = new Semaphore(sockets);
   }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * silence, and add tries until none got through (journal/bugs/B2380.md).
  */
 final class Loop {
-  private static final long TURN_NANOS = Long.getLong("turn", 2) * 1_000_000;
   private static final int BUFFER_BYTES = 32 << 10;
 
   /** Each key's attachment is the task to run when it is ready. */
@@ -38,6 +38,8 @@ final class Loop {
   /** Its connections that await no answer, the longest idle first. */
   final SequencedSet<LeanConnection> idle = new LinkedHashSet<>();
 
+  final long turnNanos;
+
   private final Thread thread;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final TimerWheel wire = new TimerWheel(System.nanoTime());
@@ -45,7 +47,8 @@ final class Loop {
   private volatile boolean blocked;
   private volatile boolean closed;
 
-  Loop(String name) {
+  Loop(String name, Duration turn) {
+    turnNanos = turn.toNanos();
     try {
       selector = Selector.open();
     } catch (IOException e) {
@@ -68,9 +71,12 @@ final class Loop {
     return set(voters, nanos, task);
   }
 
-  /** The same for something that is on its way, which does not wait for voters' timers. */
+  /**
+   * The same for something that is on its way, which does not wait for voters' timers. It arrives
+   * in the nearest turn.
+   */
   void afterTravel(long nanos, Runnable task) {
-    var _ = set(wire, nanos, task);
+    var _ = set(wire, Math.max(0, nanos - turnNanos / 2), task);
   }
 
   private Cancel set(TimerWheel timers, long nanos, Runnable task) {
@@ -100,7 +106,7 @@ final class Loop {
           done++;
         }
         if (done > 0 || !hasTimeLeft(began)) {
-          LockSupport.parkNanos(began + TURN_NANOS - System.nanoTime());
+          LockSupport.parkNanos(began + turnNanos - System.nanoTime());
         } else {
           block();
         }
@@ -113,8 +119,8 @@ final class Loop {
     }
   }
 
-  private static boolean hasTimeLeft(long turnBegan) {
-    return System.nanoTime() - turnBegan < TURN_NANOS;
+  private boolean hasTimeLeft(long turnBegan) {
+    return System.nanoTime() - turnBegan < turnNanos;
   }
 
   /** Runs a timer and the tasks that follow from it, and says whether one was due. */

@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import org.quorate.protocol.roll.Credential;
-import org.quorate.protocol.roll.MemberKey;
-import org.quorate.tlog.TreeHead;
 import org.quorate.boardclient.reading.Proven;
 import org.quorate.group.Entropy;
 import org.quorate.group.Schnorr;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.tlog.TreeHead;
 import org.quorate.voter.casting.StandIn;
 
 /**

@@ -215,7 +215,11 @@ final class OpenSession implements VoterSession.State {
     List<Scalar> kappa = HiddenMasks.kappa(manifest, session.name, challengeHash);
     Mask minus = Lanes.fold(fresh, kappa, this::mask).times(Scalar.ONE.negate());
     Sums sums = new Sums();
-    Sums.Sum residue = bases.com(sums.next(), minus.values(), minus.blinding());
+    // Beside the commitments, a base costs less without its tables.
+    Sums.Sum residue = sums.next().add(minus.blinding(), bases.h.point());
+    for (int lane = 0; lane < shape.lanes(); lane++) {
+      residue.add(minus.values().get(lane), bases.g.get(lane).point());
+    }
     for (int i = 0; i < fresh.size(); i++) {
       residue.add(kappa.get(fresh.get(i) - 1), points.get(i));
     }

@@ -18,7 +18,8 @@ import org.quorate.voter.casting.SiteLights.Reading;
 final class CachingHost {
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
-  private record Entry(long askedAt, CompletableFuture<Reading> reading, CompletableFuture<Reading> believed) {}
+  private record Entry(
+      long askedAt, CompletableFuture<Reading> reading, CompletableFuture<Reading> believed) {}
 
   private final SiteLights site;
   private final Map<String, Entry> entries = new HashMap<>();
@@ -41,7 +42,8 @@ final class CachingHost {
         CompletableFuture<Reading> there = new CompletableFuture<>();
         Entry entry = cached(name);
         Futures.then(
-            isReal ? entry.reading : entry.believed, (reading, _) -> timers.after(roundTrip, () -> there.complete(reading)));
+            isReal ? entry.reading : entry.believed,
+            (reading, _) -> timers.after(roundTrip, () -> there.complete(reading)));
         return there;
       }
 

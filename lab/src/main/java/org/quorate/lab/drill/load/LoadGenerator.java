@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.lights.LightReader;
 import org.quorate.boardclient.reading.BoardQuery;
@@ -38,8 +40,6 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.SiteLights;
-import org.quorate.base.Futures;
-import java.util.concurrent.atomic.AtomicLong;
 import org.quorate.voter.casting.VotingClient;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
@@ -52,6 +52,9 @@ public final class LoadGenerator implements Load {
    * This many voters a second take a fifth of a core, so a loop has room for several times that.
    */
   private static final double PER_S_FOR_A_LOOP = 100;
+
+  /** Waking costs a virtual machine more than most of a voter's steps do. */
+  private static final Duration TURN = Duration.ofMillis(8);
 
   private static final double PER_S_FOR_A_REAL_LOOP = 20;
 
@@ -113,9 +116,8 @@ public final class LoadGenerator implements Load {
                 : Math.clamp(cores / 2, Math.min(2, cores), 16));
     client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
     standIn = new OpenDevice(manifest);
-    lean =
-        new LeanNetwork(
-            Math.clamp((long) Math.ceil(peakPerS() / PER_S_FOR_A_LOOP), 1, cores), leanSockets());
+    int loops = Math.clamp((long) Math.ceil(peakPerS() / PER_S_FOR_A_LOOP), 1, cores);
+    lean = new LeanNetwork(loops, TURN, leanSockets());
     booths =
         IntStream.range(0, atHome() ? 0 : Schedule.booths(workload))
             .<Network>mapToObj(
@@ -182,7 +184,8 @@ public final class LoadGenerator implements Load {
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
     Lateness lateness = new Lateness(clock);
     Visitors visitors =
-        new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock, lateness);
+        new Visitors(
+            workload, manifest, credentials, registrar, arrivals, recorder, clock, lateness);
     StepTimes steps = new StepTimes(clock::millis);
     CachingHost host = new CachingHost(lights == null ? SiteLights.NONE : SiteLights.of(lights));
     VotingClient open = client.computingBy(standIn);
@@ -210,8 +213,9 @@ public final class LoadGenerator implements Load {
     meter.add(sample());
     meter.loadBegins();
     int next = 0;
+    long sentMs = 0;
     while (next < arrivals.size() || coming.get() > 0 || recorder.waiting() > 0) {
-      if (recorder.waiting() > 0
+      if (clock.millis() >= sentMs + Patience.MINUTE_MS
           && patience.hasRunOut(clock.millis(), recorder.lastEndedMs(), recorder::earliestCastMs)) {
         long left = recorder.waiting() + arrivals.size() - next;
         say.accept("giving up on " + left + " attempts with no answer");
@@ -220,6 +224,7 @@ public final class LoadGenerator implements Load {
       List<Arrival> slice = slice(next, clock.millis() * 1000L, recorder.waiting());
       send(slice, devices, visitors, lateness);
       next += slice.size();
+      sentMs = slice.isEmpty() ? sentMs : clock.millis();
       ticker.tick();
       if (slice.size() < MOST_COMING) {
         Thread.sleep(POLL);
@@ -252,7 +257,9 @@ public final class LoadGenerator implements Load {
    */
   private List<Arrival> slice(int from, long nowMicros, long waiting) {
     long room =
-        Math.min(MOST_COMING, Runtime.getRuntime().maxMemory() / BYTES_FOR_A_VOTER - waiting - coming.get());
+        Math.min(
+            MOST_COMING,
+            Runtime.getRuntime().maxMemory() / BYTES_FOR_A_VOTER - waiting - coming.get());
     boolean isTime =
         from < arrivals.size() && arrivals.get(from).atMicros() < nowMicros + SLICE_MICROS;
     int to = from;
@@ -267,7 +274,10 @@ public final class LoadGenerator implements Load {
 
   /** Each starts on her own loop when she is due. */
   private void send(
-      List<Arrival> slice, Function<Arrival, Device> devices, Visitors visitors, Lateness lateness) {
+      List<Arrival> slice,
+      Function<Arrival, Device> devices,
+      Visitors visitors,
+      Lateness lateness) {
     standIn.expect(
         slice.stream()
             .map(Arrival::member)
@@ -295,12 +305,15 @@ public final class LoadGenerator implements Load {
     }
   }
 
-  private List<Device.Booth> boothsOf(VotingClient voters, StepTimes steps, CachingHost host, boolean isReal) {
+  private List<Device.Booth> boothsOf(
+      VotingClient voters, StepTimes steps, CachingHost host, boolean isReal) {
     return booths.stream()
         .map(
             own ->
                 new Device.Booth(
-                    voters.over(steps.timing(own)).readingLights(host.from(own, Duration.ZERO, isReal)),
+                    voters
+                        .over(steps.timing(own))
+                        .readingLights(host.from(own, Duration.ZERO, isReal)),
                     own))
         .toList();
   }

@@ -13,7 +13,7 @@ import org.quorate.lab.drill.workload.Workload;
  */
 record Patience(@Nullable Long closeMs, long overMs) {
   private static final int AFTER_CLOSE_MS = 120_000;
-  private static final int MINUTE_MS = 60_000;
+  static final int MINUTE_MS = 60_000;
 
   /** A close that falls in a time with no quorum can only happen when that ends. */
   static Patience of(Workload workload, long lastCastMs) {

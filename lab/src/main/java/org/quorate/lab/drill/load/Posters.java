@@ -122,9 +122,9 @@ public final class Posters implements Load {
     clock.sleepUntil(0);
     meter.add(sample());
     meter.loadBegins();
-    int maxLagMs;
+    Lateness lateness = new Lateness(clock);
     try (Background<Boolean> _ = new Background<>("shortages", shortages::watch)) {
-      maxLagMs = postAll(clock, recorder);
+      postAll(clock, recorder, lateness);
       Patience patience = Patience.of(workload, clock.millis());
       while (recorder.waiting() > 0
           && !patience.hasRunOut(
@@ -141,26 +141,24 @@ public final class Posters implements Load {
             Map.of(),
             Map.of(),
             meter.usage().getFirst(),
-            maxLagMs,
+            lateness.bySecond(),
             shortages.found()),
         recorder.finish());
   }
 
-  /** Returns the most by which it was late. */
-  private int postAll(LoadClock clock, HistoryRecorder recorder) throws InterruptedException {
-    int maxLagMs = 0;
+  private void postAll(LoadClock clock, HistoryRecorder recorder, Lateness lateness)
+      throws InterruptedException {
     for (int i = 0; i < ballots.length; i++) {
       Arrival arrival = arrivals.get(i);
       byte[] ballot = ballots[i];
       clock.sleepUntil(arrival.castMicros() / 1e6);
-      maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.castMicros() / 1000));
+      lateness.note(arrival.castMicros(), clock.millis());
       BallotPoster poster = posters.get(ThreadLocalRandom.current().nextInt(sealers));
       var _ =
           recorder
               .begin(arrival, Kind.FIRST, Schedule.answers(workload, arrival.member()), null)
               .endWith(poster.post(arrival.member(), ballot).thenApply(to -> verdict(ballot, to)));
     }
-    return maxLagMs;
   }
 
   /** The poster has checked the answer. */

@@ -16,7 +16,11 @@ import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Workload;
 
 /** Where a drill's time went: the field {@code time} of report.json. */
-public record Breakdown(List<Finish> phases, List<Window> windows, List<MachineTrace> machines, List<GeneratorLag> generators) {
+public record Breakdown(
+    List<Finish> phases,
+    List<Window> windows,
+    List<MachineTrace> machines,
+    List<GeneratorLag> generators) {
   /** Changes that are closer than this many seconds begin one window. */
   private static final int SHORTEST_S = 2;
 
@@ -71,7 +75,11 @@ public record Breakdown(List<Finish> phases, List<Window> windows, List<MachineT
           windows.add(
               Window.of(fromS, toS, labels, workload, voters, TimedStep.join(steps), machines));
         });
-    return new Breakdown(phases(machines, timings.talliedS()), windows, machines, GeneratorLag.of(timings.lateMs(), voters));
+    return new Breakdown(
+        phases(machines, timings.talliedS()),
+        windows,
+        machines,
+        GeneratorLag.of(timings.lateMs(), voters));
   }
 
   /** Each start or end of a fault or of a phase of arrivals, and the close, by its second. */

@@ -80,7 +80,10 @@ public record GeneratorLag(
     List<String> worst =
         late.stream()
             .limit(NAMED)
-            .map(one -> "load-%d by up to %d ms, in %d s".formatted(one.share, one.mostLateMs, one.lateS))
+            .map(
+                one ->
+                    "load-%d by up to %d ms, in %d s"
+                        .formatted(one.share, one.mostLateMs, one.lateS))
             .toList();
     return Optional.of(
         ("%d of %d load generators fell over %d ms behind: %s. Of the %d slowest voters, %d were"

@@ -40,7 +40,7 @@ class LeanNetworkTest {
 
   private final TlsIdentity identity = TlsIdentity.generate();
   private final HttpNetwork real = HttpNetwork.client(1);
-  private final LeanNetwork lean = new LeanNetwork(1, 2);
+  private final LeanNetwork lean = new LeanNetwork(1, Duration.ofMillis(2), 2);
 
   @AfterEach
   void close() {

@@ -20,7 +20,7 @@ class LoopTest {
   /** B2380: she would take the loop's own delay for a server's silence, and try another. */
   @Test
   void aLoopThatIsBehindReadsEveryAnswerBeforeAVotersTimerRings() throws Exception {
-    Loop loop = new Loop("behind");
+    Loop loop = new Loop("behind", Duration.ofMillis(2));
     Pipe pipe = Pipe.open();
     AtomicInteger read = new AtomicInteger();
     var readWhenItRang = new CompletableFuture<Integer>();

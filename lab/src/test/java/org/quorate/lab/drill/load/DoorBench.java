@@ -158,7 +158,7 @@ final class DoorBench {
     Visit visit =
         shared
             .atHome(own, ROUND_TRIP)
-            .readingLights(lights.from(own, ROUND_TRIP))
+            .readingLights(lights.from(own, ROUND_TRIP, true))
             .checkingHeadsWith(shared)
             .arrive(election.credentials().credential(arrived++ % MEMBERS), Observer.NONE);
     boolean[] answers = new boolean[18];
