@@ -35,6 +35,9 @@ public final class FarBenchmark {
           struck.size() + " KILLED, uneven",
           seed -> run(seed, DELAY_MS, true, world -> FarFault.KILLED.strike(world, struck)));
     }
+    for (List<Integer> dead : List.of(List.<Integer>of(), List.of(3), List.of(2, 3, 4))) {
+      cases.put(dead.size() + " KILLED, crowded", seed -> crowded(seed, dead));
+    }
     for (SimLiar lie : SimLiar.values()) {
       Map<Integer, SimLiar> liars = Map.of(2, lie, 3, lie, 4, lie);
       cases.put("3 lie: " + lie, seed -> lie(new FarBoard(seed, DELAY_MS, liars)));
@@ -58,6 +61,14 @@ public final class FarBenchmark {
     board.load(3000 + board.world.random.nextInt(700));
     fault.accept(board.world);
     return board.load(10_000);
+  }
+
+  private static Figures crowded(long seed, List<Integer> dead) {
+    FarBoard board = new FarBoard(seed, DELAY_MS, Map.of());
+    board.crowd();
+    board.load(8000);
+    FarFault.KILLED.strike(board.world, dead);
+    return board.load(15_000);
   }
 
   private static Figures lie(FarBoard board) {

@@ -48,6 +48,17 @@ final class FarBoard {
     world.distanceMs = (a, b) -> (int) Math.hypot(x[a] - x[b], y[a] - y[b]);
   }
 
+  /** Every replica now stands still a fifth of the time: mostly for 8 ms, now and then for 60. */
+  void crowd() {
+    world.nodes.forEach(this::hiccup);
+  }
+
+  private void hiccup(SimNode node) {
+    long pause = (long) ((world.random.nextInt(12) == 0 ? 60 : 8) * world.random.nextExponential());
+    node.pausedUntil = Math.max(node.pausedUntil, world.now + pause);
+    world.after(pause + (long) (50 * world.random.nextExponential()), () -> hiccup(node));
+  }
+
   Figures load(int durationMs) {
     waits.clear();
     long start = world.now;
