@@ -602,7 +602,7 @@ public final class AuthorityNode implements AutoCloseable {
 
   private HeadTracker newTracker() {
     return new HeadTracker(
-        own(PublicRecord.replicas(self.definition(), network)),
+        own(PublicRecord.replicas(self.definition(), network, self.number())),
         self.manifest(),
         evidence -> LOG.warn("replicas {} signed conflicting heads", evidence.doubleSigners()));
   }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.RecentMedian;
 import org.quorate.net.Network;
+import org.quorate.net.Pin;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Tile;
@@ -91,6 +92,7 @@ public final class PublicRecord implements AutoCloseable {
   }
 
   private final Supplier<List<RecordSource>> sources;
+  private final NearOwner near;
   private final Map<RecordSource, SourceHealth> standings = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
@@ -100,7 +102,12 @@ public final class PublicRecord implements AutoCloseable {
 
   /** The list may grow. */
   PublicRecord(Supplier<List<RecordSource>> sources) {
+    this(sources, NearOwner.none());
+  }
+
+  PublicRecord(Supplier<List<RecordSource>> sources, NearOwner near) {
     this.sources = sources;
+    this.near = near;
   }
 
   public static PublicRecord of(List<? extends RecordSource> sources) {
@@ -131,6 +138,14 @@ public final class PublicRecord implements AutoCloseable {
    */
   public static PublicRecord replicas(Definition definition, Network network) {
     return new PublicRecord(new WorkerSources(definition, network));
+  }
+
+  /** The same for an authority, which takes bundles from its own replica first, if it has one. */
+  public static PublicRecord replicas(Definition definition, Network network, int authority) {
+    int own = definition.ownReplica(authority);
+    return new PublicRecord(
+        new WorkerSources(definition, network),
+        new NearOwner(own == 0 ? null : Pin.of(definition.replica(own).pin()), System::nanoTime));
   }
 
   public List<RecordSource> sources() {
@@ -231,13 +246,17 @@ public final class PublicRecord implements AutoCloseable {
     if (hasOneSource()) {
       return askInTurn(question);
     }
-    List<SourceHealth> order = inTurn();
-    order.sort(Comparator.comparing(one -> !one.source.stores(bundle)));
+    Object first = near.first();
+    List<SourceHealth> order = inTurnFor(bundle, first);
+    long began = near.now();
     List<Future<T>> asked = new ArrayList<>();
     try {
       return hedged(order, source -> judged(source, question), this::whileArriving, asked);
     } finally {
       asked.forEach(loser -> loser.cancel(true));
+      if (first != null) {
+        near.ended(began);
+      }
     }
   }
 
@@ -378,6 +397,15 @@ public final class PublicRecord implements AutoCloseable {
         }
       }
     }
+    return order;
+  }
+
+  /** Those that store the bundle lead, and among them the sources of that owner. */
+  List<SourceHealth> inTurnFor(long bundle, @Nullable Object first) {
+    List<SourceHealth> order = inTurn();
+    order.sort(
+        Comparator.comparing((SourceHealth one) -> !one.source.stores(bundle))
+            .thenComparing(one -> !one.source.owner().equals(first)));
     return order;
   }
 
