@@ -117,7 +117,7 @@ public record Plan(
     List<Host> tree = nodeHosts();
     int index = tree.indexOf(host);
     if (index < 0) {
-      return two(tree, host.loadShare());
+      return two(tree, hosts.indexOf(host));
     }
     int parent = (index - 1) / 2;
     int sibling = parent == 0 ? 0 : parent % 2 == 1 ? parent + 1 : parent - 1;
