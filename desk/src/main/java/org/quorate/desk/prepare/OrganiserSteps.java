@@ -30,6 +30,7 @@ import org.quorate.registrar.DeskRefusal;
 import org.quorate.registrar.RegisterSession;
 import org.quorate.registrar.issue.Links;
 import org.quorate.setup.Coordinator;
+import org.quorate.setup.HostCalls;
 import org.quorate.setup.HostedSetUp;
 import org.quorate.setup.Invitation;
 import org.quorate.setup.Operator;
@@ -50,6 +51,7 @@ public final class OrganiserSteps implements AutoCloseable {
     COORDINATE,
     JOIN_AS_REGISTRAR,
     JOIN_AS_OFFICER,
+    WITHDRAW,
     ISSUE_CODES,
     SEND_TRIAL,
     SEND_CODES,
@@ -73,13 +75,30 @@ public final class OrganiserSteps implements AutoCloseable {
    * @param address where the parties of the set-up reach this machine, if any are invited
    * @param key signs her requests to standing services, if she asks any
    * @param site the voting page's address
+   * @param usual her organisations, at a desk of many votes
    */
   public record Settings(
       @Nullable String address,
       @Nullable OrganiserKey key,
       URI site,
       MailServer smtp,
-      Map<Kind, List<Path>> templates) {}
+      Map<Kind, List<Path>> templates,
+      @Nullable UsualOrganisations usual) {
+    /** For a desk of one election. */
+    public Settings(
+        @Nullable String address,
+        @Nullable OrganiserKey key,
+        URI site,
+        MailServer smtp,
+        Map<Kind, List<Path>> templates) {
+      this(address, key, site, smtp, templates, null);
+    }
+
+    /** Such a desk serves the site itself, so it makes the codes as soon as the set-up ends. */
+    public boolean isOneOfMany() {
+      return usual != null;
+    }
+  }
 
   /** Opens the pages about members, given the mail that carries a code. */
   public interface HelpDeskOpener {
@@ -100,6 +119,7 @@ public final class OrganiserSteps implements AutoCloseable {
   private volatile @Nullable CodeRecords records;
   private volatile @Nullable LetterSources letters;
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
+  private volatile boolean isClosing;
   private volatile String previewed = "";
   private volatile Map<String, Invitation> invitations = Map.of();
   private volatile List<HostedSetUp.Standing> standings = List.of();
@@ -131,7 +151,7 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   private synchronized DeskJob start(Step step, DeskJob.Work work) {
-    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+    DeskRefusal.unless(running().isEmpty() && !isClosing, DeskRefusal.Reason.BUSY);
     return startBeside(step, work);
   }
 
@@ -191,7 +211,8 @@ public final class OrganiserSteps implements AutoCloseable {
     return count();
   }
 
-  private DeskJob count() throws IOException {
+  /** Checks the list as it is. */
+  public synchronized DeskJob count() throws IOException {
     MemberList list = folder.requireMembers();
     ListColumns columns = folder.draft().columns();
     jobs.clear();
@@ -332,10 +353,7 @@ public final class OrganiserSteps implements AutoCloseable {
 
   /** Once the codes are out, it only brings the vote to the replicas that still lack it. */
   private DeskJob askHosts() throws IOException {
-    OrganiserKey key = settings.key;
-    if (key == null) {
-      throw new IllegalStateException("to ask hosts, start the desk with --organiser-key.");
-    }
+    OrganiserKey key = key();
     DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
     requireSoundFile();
     boolean isFixed = folder.codesAreOut();
@@ -352,15 +370,65 @@ public final class OrganiserSteps implements AutoCloseable {
       folder.noteUnsigned();
       jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
     }
+    folder.noteAsking(settings.isOneOfMany());
     return start(
         Step.COORDINATE,
-        job ->
-            HostedSetUp.run(
-                papers,
-                key,
-                isFixed ? keeping(job) : job,
-                now -> standings = now,
-                _ -> folder.noteSigned(text)));
+        job -> {
+          try {
+            var _ =
+                HostedSetUp.run(
+                    papers,
+                    key,
+                    isFixed ? keeping(job) : job,
+                    now -> standings = now,
+                    _ -> folder.noteSigned(text));
+            if (settings.isOneOfMany()) {
+              issueCodes(job);
+            }
+          } finally {
+            // A stop has done its work, and would only cut the write short.
+            var _ = Thread.interrupted();
+            if (!isClosing) {
+              folder.noteAsking(false);
+            }
+          }
+        });
+  }
+
+  private OrganiserKey key() {
+    if (settings.key == null) {
+      throw new IllegalStateException("to ask hosts, start the desk with --organiser-key.");
+    }
+    return settings.key;
+  }
+
+  /** Whether hosts may hold a request that has not been set up. */
+  public boolean canWithdraw() throws IOException {
+    return !folder.codesAreOut() && HostedSetUp.canWithdraw(folder.election);
+  }
+
+  /** Stops asking the organisations, and has them drop the request. */
+  public synchronized DeskJob withdraw() throws IOException {
+    OrganiserKey key = key();
+    if (running().equals(Optional.of(Step.COORDINATE))) {
+      stop(Duration.ofSeconds(10));
+    }
+    requireEditable();
+    jobs.remove(Step.COORDINATE);
+    standings = List.of();
+    return start(
+        Step.WITHDRAW,
+        _ -> {
+          List<HostCalls.Reply> replies = HostedSetUp.withdraw(folder.election, key);
+          standings =
+              replies.stream()
+                  .map(one -> new HostedSetUp.Standing(one.organisation().name(), one.words()))
+                  .toList();
+          if (replies.stream().anyMatch(one -> one.state() == HostCalls.State.UNKNOWN)) {
+            throw new DeskJob.PartlyDone(
+                "some organisations have not heard. Withdraw again later, or ask anew.");
+          }
+        });
   }
 
   /** Where each host stood in the latest set-up since the desk started. */
@@ -435,15 +503,15 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   public synchronized DeskJob issueCodes() throws IOException {
-    SignedElection signed = signed();
-    return start(
-        Step.ISSUE_CODES,
-        job -> {
-          if (!folder.codesAreOut()) {
-            signed.issueCodes(job);
-          }
-          openToMembers();
-        });
+    var _ = signed();
+    return start(Step.ISSUE_CODES, this::issueCodes);
+  }
+
+  private void issueCodes(DeskJob job) throws IOException {
+    if (!folder.codesAreOut()) {
+      signed().issueCodes(job);
+    }
+    openToMembers();
   }
 
   private void openToMembers() throws IOException {
@@ -500,6 +568,12 @@ public final class OrganiserSteps implements AutoCloseable {
     return open == null ? 1 : open.nextRound();
   }
 
+  /** Fills a new vote's folder from this one. */
+  public NextVote next() {
+    CodeRecords open = records;
+    return new NextVote(folder, open == null ? null : open.desk);
+  }
+
   public DeskJob deleteCodes() {
     return start(Step.DELETE_CODES, job -> signed().deleteCodes(job));
   }
@@ -512,6 +586,15 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
   }
 
+  /** Withdraws any request, and lets no more steps start, so that the folder can be deleted. */
+  public synchronized void retire() throws IOException {
+    requireEditable();
+    if (canWithdraw()) {
+      var _ = HostedSetUp.withdraw(folder.election, key());
+    }
+    isClosing = true;
+  }
+
   /** Every step can be stopped at any time, and goes on when it is started again. */
   public void stop(Duration patience) {
     jobs.values().forEach(DeskJob::stop);
@@ -520,6 +603,7 @@ public final class OrganiserSteps implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosing = true;
     stop(Duration.ofSeconds(20));
   }
 }
