@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -262,9 +263,6 @@ class StandingDeskTest {
     annual.cast("m10", "yes");
 
     all.ahead = Duration.ofMinutes(21);
-    Eventually.says(
-        "3 of 3 authorities have opened",
-        () -> Cli.attempt("status", "--election", annual.folder.resolve("site")).out());
     annual.press("result", "publish_result");
     assertHolds("Fay, Hal", annual.await("result", "Hold a run-off"));
     assertHolds("Who sits for Hill?", annual.site("/result/result.html"));
@@ -297,6 +295,12 @@ class StandingDeskTest {
     officer = as("olive");
     assertHolds("Run-off: Annual", officer.page);
     Eventually.says("Has voted", () -> officer.get(runOff.base + "/member?id=99"));
+
+    assertHolds(
+        "Only the site and the result", officer.post(annual.base + "/delete", "sure", "on"));
+    assertEquals(
+        Set.of("election.toml", "put-away", "site"), Set.of(annual.folder.toFile().list()));
+    assertHolds("Who sits for Hill?", annual.site("/result/result.html"));
   }
 
   @Test
@@ -331,6 +335,12 @@ class StandingDeskTest {
     Vote again = begin("Again", "members", shed.name);
     assertHolds("Dale", again.await("members", "20 members"));
     assertHolds("time_zone = 'UTC'", Files.readString(again.folder.resolve("election.toml")));
+    officer.get("/organisations");
+    officer.post("/organisations", "out", all.lines.get("East"), "lines", all.lines.get("Centre"));
+    assertHolds("not your usual ones", officer.get(again.base + "/prepare/setup"));
+    again.press("setup", "seat_usual");
+    assertFalse(Files.readString(again.folder.resolve("election.toml")).contains("/East/"));
+    assertHolds("A new vote: " + again.name, officer.get("/log"));
     DeskVisitor clerk = as("carl");
     assertFalse(clerk.page.contains("Again"), clerk.page);
     assertHolds("no such page", clerk.get("/organisations"));

@@ -87,8 +87,10 @@ record ElectionFormPages(OrganiserSteps work) {
 
   private void fill(PageCall call, String shown) throws IOException {
     call.model.put("seen", DigestUtils.sha256Hex(shown));
-    call.model.put(
-        "fault", Files.exists(work.folder.electionFile) ? work.folder.fault().orElse("") : "");
+    boolean isSaved = Files.exists(work.folder.electionFile);
+    String fault = isSaved ? work.folder.fault().orElse("") : "";
+    call.model.put("fault", fault);
+    call.model.put("isReady", isSaved && fault.isEmpty() && !work.folder.codesAreOut());
   }
 
   private List<Map<String, Object>> tables(

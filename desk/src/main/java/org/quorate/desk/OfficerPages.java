@@ -3,7 +3,6 @@ package org.quorate.desk;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,11 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.quorate.election.DisplayText;
-import org.quorate.election.Zones;
 import org.quorate.mail.SentLog;
 import org.quorate.memberlist.Banding;
 import org.quorate.memberlist.MemberIds;
@@ -36,8 +32,6 @@ record OfficerPages(
     StaffStore book,
     Supplier<Optional<ClusterStatus>> status,
     Supplier<SentLog.Counts> mailing) {
-  private static final int LINES_ON_A_PAGE = 100;
-
   /** Why the election cannot go on now. */
   List<String> problems() {
     return status.get().map(ClusterStatus::problems).orElse(List.of());
@@ -159,20 +153,7 @@ record OfficerPages(
   }
 
   void log(PageCall call) throws IOException {
-    String about = call.field("q");
-    long before =
-        call.field("before").matches("\\d{1,18}")
-            ? Long.parseLong(call.field("before"))
-            : Long.MAX_VALUE;
-    List<StaffStore.Line> lines = book.lines(idFor(about), before, LINES_ON_A_PAGE);
-    call.model.put("q", about);
-    call.model.put("lines", lines.stream().map(line -> row(call.words, line)).toList());
-    if (lines.size() == LINES_ON_A_PAGE) {
-      call.model.put(
-          "older",
-          "/log?q=%s&before=%d".formatted(PageCall.encoded(about), lines.getLast().number()));
-    }
-    call.show("log");
+    new LogPage(book, live.definition().zone()).show(call, idFor(call.field("q")));
   }
 
   /** The member's id that was meant, as 0005 for 5, or else the text itself. */
@@ -187,29 +168,7 @@ record OfficerPages(
         .orElse(typed);
   }
 
-  private Map<String, String> row(DeskWords words, StaffStore.Line line) {
-    // An organiser's line has her step where the others have a member.
-    boolean isStep = line.act() == StaffStore.Act.PREPARE;
-    String step =
-        Stream.of(line.member().replaceFirst("^files/", "download ").split(" ", 2))
-            .filter(_ -> isStep)
-            .map(part -> ": " + words.all().getOrDefault(part, part))
-            .collect(Collectors.joining());
-    return Map.of(
-        "time",
-        time(line.at()),
-        "who",
-        line.who().isEmpty() ? "(" + words.get("member") + ")" : line.who(),
-        "act",
-        words.get(line.act()) + step,
-        "id",
-        isStep ? "" : line.member(),
-        "ending",
-        words.get(line.ending()));
-  }
-
   private String time(Instant at) {
-    return DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss")
-        .format(Zones.at(at, live.definition().zone()));
+    return LogPage.time(at, live.definition().zone());
   }
 }

@@ -115,6 +115,7 @@ final class OpenVotes implements Closeable {
 
   private Vote vote(String name) {
     Require.that(folder.has(name), "there is no such vote.");
+    Require.that(!folder.isPutAway(name), "only this vote's site is left.");
     return byName.computeIfAbsent(name, Vote::new);
   }
 
@@ -127,9 +128,11 @@ final class OpenVotes implements Closeable {
   void resume() throws IOException {
     for (VoteSummary vote : summaries()) {
       try {
-        if (VoteSummary.isBeingAsked(folder, vote.name())) {
+        if (folder.isPutAway(vote.name())) {
+          folder.putAway(vote.name());
+        } else if (VoteSummary.isBeingAsked(folder, vote.name())) {
           var _ = get(vote.name()).steps().setUp(List.of(), false);
-        } else if (vote.hasCodes() && vote.stage() != VoteSummary.Stage.HAS_RESULT) {
+        } else if (vote.hasRegister() && vote.stage() != VoteSummary.Stage.HAS_RESULT) {
           var _ = get(vote.name());
         }
       } catch (IOException | RuntimeException e) {
@@ -152,13 +155,18 @@ final class OpenVotes implements Closeable {
     return vote == null || vote.trouble.isEmpty() ? read : read.damagedBy(vote.trouble);
   }
 
-  /** Refuses one that has codes, or a step under way. */
+  /** Of one that has a result it keeps the site. It refuses one that members may be voting in. */
   void delete(String name) throws IOException {
     Vote vote = vote(name);
     synchronized (vote) {
-      vote.open().steps().retire();
+      OrganiserSteps work = vote.open().steps();
+      work.retire();
       vote.close();
-      folder.delete(name);
+      if (work.folder.hasResult()) {
+        folder.putAway(name);
+      } else {
+        folder.delete(name);
+      }
     }
     byName.remove(name);
   }

@@ -157,6 +157,10 @@ final class PreparationPages {
       case "save_form" -> election.saveForm(call);
       case "save_text" -> election.saveText(call);
       case "begin_from_file" -> election.beginFromFile(call);
+      case "seat_usual" -> {
+        work.seatUsual();
+        yield call.path() + "?news=saved";
+      }
       case "stop" -> {
         work.stop(Duration.ofSeconds(5));
         yield call.path();
@@ -183,7 +187,7 @@ final class PreparationPages {
       case WRITE_LETTERS -> work.writeLetters(lettersFor(call), addressLines(call));
       case DELETE_CODES -> whenSure(call, work::deleteCodes);
       case CLOSE_EARLY -> whenSure(call, work::closeEarly);
-      case PUBLISH_RESULT -> work.publishResult();
+      case PUBLISH_RESULT -> work.publishResult(hasClosed());
     };
   }
 
@@ -250,6 +254,10 @@ final class PreparationPages {
                             "isHere",
                             one.equals(page)))
                 .toList()));
+    if (page.equals("members") ? folder.hasList() && folder.isCounted() : page.equals("preview")) {
+      String next = ORDER.get(ORDER.indexOf(page) + 1);
+      call.model.put("nextStep", Map.of("page", next, "label", call.words.get("prepare_" + next)));
+    }
     call.model.put("codesAreOut", folder.codesAreOut());
     call.model.put("electionId", folder.manifest().map(Manifest::idHex).orElse(""));
     call.model.put("hasClosed", hasClosed());
@@ -388,7 +396,11 @@ final class PreparationPages {
 
   private void fillSetUp(PageCall call) throws IOException {
     boolean asOfficer = work.job(Step.JOIN_AS_OFFICER).isPresent();
-    call.model.put("fault", folder.faultWithList().orElse(""));
+    Optional<String> fault = folder.faultWithList();
+    call.model.put("fault", fault.orElse(""));
+    boolean isLastLook = work.settings.isOneOfMany() && !folder.codesAreOut() && fault.isEmpty();
+    call.model.put("summary", isLastLook && work.running().isEmpty() ? summary() : "");
+    call.model.put("hasOtherHosts", work.hasOtherHosts());
     boolean namesHosts = folder.draft().namesHosts();
     OrganiserKey key = work.settings.key();
     call.model.put("canWithdraw", work.canWithdraw());

@@ -2,6 +2,7 @@ package org.quorate.desk;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ record VoteListPages(OpenVotes votes, StaffStore book) implements SignInPages.In
 
     @Override
     public void fillFrame(PageCall call, Staff staff) {
-      call.model.put("hasVotes", true);
+      call.model.putAll(Map.of("hasVotes", true, "isInVote", true));
       call.model.put(
           "election",
           vote.election()
@@ -83,7 +84,8 @@ record VoteListPages(OpenVotes votes, StaffStore book) implements SignInPages.In
 
   @Override
   public void fillFrame(PageCall call, Staff staff) {
-    call.model.putAll(Map.of("hasVotes", true, "isAtDesk", true, "election", key().name()));
+    call.model.putAll(
+        Map.of("hasVotes", true, "isAtDesk", call.base.isEmpty(), "election", key().name()));
   }
 
   @Override
@@ -102,6 +104,10 @@ record VoteListPages(OpenVotes votes, StaffStore book) implements SignInPages.In
       }
       case String _ when isOrganiser && call.path().equals(OrganisationsPage.PATH) ->
           organisations.serve(call, staff);
+      case String route when staff.isOfficer() && route.equals("GET /log") -> {
+        call.model.put("heading", call.words.get("log") + " (UTC)");
+        new LogPage(book, ZoneOffset.UTC).show(call, call.field("q"));
+      }
       default -> StaffPages.refuse(call, "no_page");
     }
   }
@@ -110,7 +116,7 @@ record VoteListPages(OpenVotes votes, StaffStore book) implements SignInPages.In
     boolean isOrganiser = staff.role() == Staff.Role.ORGANISER;
     List<VoteSummary> all =
         votes.summaries().stream()
-            .filter(one -> isOrganiser || one.hasCodes())
+            .filter(one -> isOrganiser || one.hasSite())
             .sorted(
                 Comparator.comparing(VoteSummary::stage)
                     .thenComparing(VoteSummary::closes, Comparator.reverseOrder())
@@ -118,7 +124,7 @@ record VoteListPages(OpenVotes votes, StaffStore book) implements SignInPages.In
             .toList();
     List<Map<String, String>> lists =
         all.stream()
-            .filter(VoteSummary::hasCodes)
+            .filter(VoteSummary::hasRegister)
             .map(one -> Map.of("name", one.name(), "label", one.title() + ", " + one.closes()))
             .toList();
     call.model.put("rows", all.stream().map(one -> row(call, one, isOrganiser)).toList());
@@ -137,17 +143,21 @@ record VoteListPages(OpenVotes votes, StaffStore book) implements SignInPages.In
           case IN_PREPARATION -> vote.members() == 0 ? "members" : "election";
           case BEING_ASKED -> "setup";
           case CODES_UNSENT, OPENS_LATER, UNDER_WAY -> "codes";
-          case AWAITS_RESULT, HAS_RESULT -> "result";
+          case AWAITS_RESULT, HAS_RESULT, IS_PUT_AWAY -> "result";
           case DAMAGED -> "text";
         };
+    String own = isOrganiser ? pageOf(vote.name(), step) : LIST + "/" + vote.name() + "/";
     return Map.of(
         "label", label(call, vote),
-        "link", isOrganiser ? pageOf(vote.name(), step) : LIST + "/" + vote.name() + "/",
+        "link",
+            vote.stage() == VoteSummary.Stage.IS_PUT_AWAY
+                ? votes.siteOf(vote.name()) + "result/result.html"
+                : own,
         "stage", call.words.get(vote.stage()),
         "trouble", vote.trouble(),
         "closes", vote.closes(),
         "members", vote.members() == 0 ? "" : call.words.count(vote.members()),
-        "site", vote.hasCodes() ? votes.siteOf(vote.name()).toString() : "");
+        "site", vote.hasSite() ? votes.siteOf(vote.name()).toString() : "");
   }
 
   private static String label(PageCall call, VoteSummary vote) {

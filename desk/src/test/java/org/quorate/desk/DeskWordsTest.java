@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.desk.prepare.DeskJob;
 import org.quorate.desk.prepare.OrganiserSteps;
+import org.quorate.desk.prepare.VoteSummary;
 import org.quorate.mail.CodeDeliveries;
 import org.quorate.registrar.CodeState;
 import org.quorate.registrar.DeskRefusal;
@@ -22,6 +23,7 @@ class DeskWordsTest {
               Staff.Role.values(),
               OrganiserSteps.Step.values(),
               DeskJob.State.values(),
+              VoteSummary.Stage.values(),
               OrganiserSteps.LettersFor.values(),
               CodeDeliveries.Route.values(),
               DeskRefusal.Reason.values(),

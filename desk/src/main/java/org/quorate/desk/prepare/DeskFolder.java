@@ -33,6 +33,8 @@ public final class DeskFolder implements AutoCloseable {
 
   private static final String FORMAT = "quorate-desk/1\n";
 
+  private static final String PUT_AWAY = "put-away";
+
   public final UsualOrganisations usual;
 
   /** Files and votes on their way in or out. */
@@ -115,6 +117,7 @@ public final class DeskFolder implements AutoCloseable {
 
   public OfficeFolder open(String name) throws IOException {
     Require.that(has(name), "there is no such vote.");
+    Require.that(!isPutAway(name), "only this vote's site is left.");
     return new OfficeFolder(folderOf(name), siteOf(name));
   }
 
@@ -157,6 +160,29 @@ public final class DeskFolder implements AutoCloseable {
     Path gone = uploads.resolve(name);
     PendingFile.rename(folderOf(name), gone);
     PathUtils.deleteDirectory(gone);
+  }
+
+  public boolean isPutAway(String name) {
+    return Files.exists(folderOf(name).resolve(PUT_AWAY));
+  }
+
+  /**
+   * Deletes all but the site and the election file, neither of which names a member. Close it
+   * first. After a kill, call it again if {@link #isPutAway}.
+   */
+  public void putAway(String name) throws IOException {
+    Path dir = folderOf(name);
+    if (!isPutAway(name)) {
+      PendingFile.replace(dir.resolve(PUT_AWAY), new byte[0]);
+    }
+    List<Path> kept =
+        List.of(dir.resolve(PUT_AWAY), dir.resolve(OfficeFolder.ELECTION_FILE), siteOf(name));
+    try (Stream<Path> all = Files.list(dir)) {
+      for (Path entry : all.filter(one -> !kept.contains(one)).toList()) {
+        PathUtils.delete(entry);
+      }
+    }
+    PendingFile.syncFolder(dir);
   }
 
   @Override

@@ -79,6 +79,12 @@ public final class ElectionDraft {
         .forEach(one -> top.withArrayProperty("replica").addObject().put(HOST, one.line()));
   }
 
+  boolean hasSeated(List<Organisation> usual) {
+    ObjectNode wanted = among(usual).top;
+    return Stream.of("authority", "replica")
+        .allMatch(list -> top.path(list).equals(wanted.path(list)));
+  }
+
   /** In its first language, or empty. */
   public String title() {
     JsonNode title = top.path("title");

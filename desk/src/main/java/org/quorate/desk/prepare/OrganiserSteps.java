@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -410,9 +411,7 @@ public final class OrganiserSteps implements AutoCloseable {
   /** Stops asking the organisations, and has them drop the request. */
   public synchronized DeskJob withdraw() throws IOException {
     OrganiserKey key = key();
-    if (running().equals(Optional.of(Step.COORDINATE))) {
-      stop(Duration.ofSeconds(10));
-    }
+    stopAsking();
     requireEditable();
     jobs.remove(Step.COORDINATE);
     standings = List.of();
@@ -429,6 +428,30 @@ public final class OrganiserSteps implements AutoCloseable {
                 "some organisations have not heard. Withdraw again later, or ask anew.");
           }
         });
+  }
+
+  private void stopAsking() {
+    if (running().equals(Optional.of(Step.COORDINATE))) {
+      stop(Duration.ofSeconds(10));
+    }
+  }
+
+  /** Whether it can still be given her usual organisations, and has others. */
+  public boolean hasOtherHosts() throws IOException {
+    UsualOrganisations usual = settings.usual;
+    return usual != null
+        && usual.areEnough()
+        && !folder.codesAreOut()
+        && !folder.draft().hasSeated(usual.all());
+  }
+
+  /** Stops asking, and puts her usual organisations in place of the vote's. */
+  public synchronized void seatUsual() throws IOException {
+    DeskRefusal.unless(hasOtherHosts(), DeskRefusal.Reason.CHANGED_MEANWHILE);
+    stopAsking();
+    ElectionDraft draft = folder.draft();
+    draft.seat(Objects.requireNonNull(settings.usual).all());
+    edit(_ -> draft.text());
   }
 
   /** Where each host stood in the latest set-up since the desk started. */
@@ -582,13 +605,17 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(Step.CLOSE_EARLY, job -> signed().closeEarly(job));
   }
 
-  public DeskJob publishResult() {
-    return start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
+  /** At a desk of many, once voting {@code hasClosed}, it waits some minutes for the count. */
+  public DeskJob publishResult(boolean hasClosed) {
+    boolean waits = hasClosed && settings.isOneOfMany();
+    return start(Step.PUBLISH_RESULT, job -> signed().publishResult(waits, job));
   }
 
   /** Withdraws any request, and lets no more steps start, so that the folder can be deleted. */
   public synchronized void retire() throws IOException {
-    requireEditable();
+    DeskRefusal.unless(
+        !folder.codesAreOut() || folder.hasResult(), DeskRefusal.Reason.CODES_ARE_OUT);
+    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
     if (canWithdraw()) {
       var _ = HostedSetUp.withdraw(folder.election, key());
     }

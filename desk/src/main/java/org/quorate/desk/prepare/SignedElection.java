@@ -52,6 +52,9 @@ record SignedElection(
     OrganiserSteps.Settings settings,
     Manifest manifest,
     @Nullable CodeRecords records) {
+  /** Authorities wait for one that is down before they count. */
+  private static final Duration COUNTING = Duration.ofMinutes(2);
+
   private interface MergeWork {
     void on(MailMerge merge) throws IOException;
   }
@@ -266,7 +269,10 @@ record SignedElection(
     }
   }
 
-  void publishResult(DeskJob job) throws IOException {
+  /** If it {@code waits}, it outlasts the grace period and the authorities' count. */
+  void publishResult(boolean waits, DeskJob job) throws IOException, InterruptedException {
+    Duration patience = waits ? manifest.definition().grace().plus(COUNTING) : Duration.ZERO;
+    long end = System.nanoTime() + patience.toNanos();
     Path copy = folder.site.resolve("record");
     Optional<String> id = Optional.of(manifest.idHex());
     try (Directory network = Directory.open(HttpNetwork.client(4), manifest, folder.election)) {
@@ -275,6 +281,15 @@ record SignedElection(
         Mirror mirror = Mirror.open(board, copy, id, job.progress()).withResult();
         try {
           var _ = mirror.update();
+          for (int look = 0;
+              !Files.exists(copy.resolve(MirroredResult.NAME)) && System.nanoTime() - end < 0;
+              look++) {
+            if (look == 0) {
+              job.say("Waiting for the grace period to end, and for the authorities to count.");
+            }
+            Thread.sleep(Duration.ofSeconds(2));
+            var _ = mirror.update();
+          }
         } catch (ForkException e) {
           throw new IllegalStateException(mirror.describe(e), e);
         }

@@ -27,7 +27,8 @@ public record VoteSummary(
     UNDER_WAY,
     OPENS_LATER,
     IN_PREPARATION,
-    HAS_RESULT
+    HAS_RESULT,
+    IS_PUT_AWAY
   }
 
   public static VoteSummary of(DeskFolder desk, String name, Instant now) {
@@ -44,7 +45,7 @@ public record VoteSummary(
       return new VoteSummary(
           name,
           signed.title(),
-          stageOf(signed, dir, site, now),
+          desk.isPutAway(name) ? Stage.IS_PUT_AWAY : stageOf(signed, dir, site, now),
           DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm")
               .format(Zones.at(signed.closes(), signed.zone())),
           signed.members(),
@@ -75,8 +76,11 @@ public record VoteSummary(
     return new VoteSummary(name, title, Stage.DAMAGED, closes, members, cause);
   }
 
-  /** Then it has a site and a register too. */
-  public boolean hasCodes() {
+  public boolean hasSite() {
     return stage != Stage.DAMAGED && stage != Stage.BEING_ASKED && stage != Stage.IN_PREPARATION;
+  }
+
+  public boolean hasRegister() {
+    return hasSite() && stage != Stage.IS_PUT_AWAY;
   }
 }

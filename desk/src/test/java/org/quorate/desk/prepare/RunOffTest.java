@@ -31,12 +31,20 @@ class RunOffTest {
           60 30 10        | 1     | plurality | false   | ABC        | 1      | true
           """)
   void whoStandsAgain(
-      String votes, int seats, String majority, boolean quorate, String who, int places, boolean needed) {
+      String votes,
+      int seats,
+      String majority,
+      boolean quorate,
+      String who,
+      int places,
+      boolean needed) {
     List<Long> counts = new ArrayList<>(Stream.of(votes.split(" ")).map(Long::valueOf).toList());
-    List<String> names = IntStream.range(0, counts.size()).mapToObj(o -> Character.toString('A' + o)).toList();
+    List<String> names =
+        IntStream.range(0, counts.size()).mapToObj(o -> Character.toString('A' + o)).toList();
     Majority needs = majority.equals("half") ? Majority.MORE_THAN_HALF : Majority.PLURALITY;
     counts.add(0L);
-    QuestionCount count = QuestionCount.of(QuestionRule.among(names, seats, needs), 100, counts, quorate);
+    QuestionCount count =
+        QuestionCount.of(QuestionRule.among(names, seats, needs), 100, counts, quorate);
     List<QuestionResult.Option> options =
         IntStream.range(0, names.size())
             .mapToObj(
@@ -51,7 +59,8 @@ class RunOffTest {
     RunOff runOff =
         RunOff.of(
                 new QuestionResult(
-                    1, "Who?", null, null, null, 0, 0, null, null, options, seats, true, needs, 100, null, null, null, null, null))
+                    1, "Who?", null, null, null, 0, 0, null, null, options, seats, true, needs, 100,
+                    null, null, null, null, null))
             .orElseThrow();
     assertEquals(
         List.of(who, places, needed),
