@@ -60,25 +60,33 @@ test("Back asks for a code, though the browser has kept the whole page", async (
   // Playwright turns the back/forward cache off.
   const own = await puppeteer.launch(settings(cluster.certificateHash, ["--no-sandbox"]));
   t.after(() => own.close());
-  const page = await own.newPage();
-  page.setDefaultTimeout(PATIENCE);
-  page.on("dialog", (dialog) => dialog.accept());
-  await page.goto(`${cluster.site}#${nextCode()}`);
-  await page.waitForSelector("input[type=radio]");
-  const sealed = page.waitForResponse((response) => response.url().endsWith("/respond"));
-  await page.evaluate(`document.querySelector("input[type=radio]").click();
-    document.querySelector("form button").click();
-    addEventListener("pageshow", () => (localStorage.restored = document.body.innerText))`);
-  // This waits for the whole body, which the browser need not keep.
-  await (await sealed).buffer().catch(() => {});
-  await page.goto(`${cluster.site}page.css`);
-  await page.evaluate("history.back()");
-  const read = async (script: string) => String((await page.evaluate(script)) ?? "");
-  const restored = await eventually("the cached page", () => read("localStorage.restored"));
+  const link = `${cluster.site}#${nextCode()}`;
+  const shownByBack = async () => {
+    const page = await (await own.createBrowserContext()).newPage();
+    page.setDefaultTimeout(PATIENCE);
+    page.on("dialog", (dialog) => dialog.accept());
+    await page.goto(link);
+    await page.waitForSelector("input[type=radio]");
+    const sealed = page.waitForResponse((response) => response.url().endsWith("/respond"));
+    await page.evaluate(`document.querySelector("input[type=radio]").click();
+      document.querySelector("form button").click();
+      addEventListener("pageshow", () => (localStorage.restored = document.body.innerText))`);
+    // This waits for the whole body, which the browser need not keep.
+    await (await sealed).buffer().catch(() => {});
+    await page.goto(`${cluster.site}page.css`);
+    await page.evaluate("history.back()");
+    await eventually("the code's form", async () =>
+      /Enter your voting code/.test(String(await page.evaluate("document.body.innerText"))),
+    );
+    const restored = await page.evaluate("localStorage.restored");
+    await page.browserContext().close();
+    return restored;
+  };
+  // Whether it keeps a page is the browser's choice, and a busy one may not.
+  let restored: unknown;
+  for (let visit = 0; visit < 8 && restored === undefined; visit++) restored = await shownByBack();
+  assert.ok(typeof restored === "string", "the browser never kept the page");
   assert.doesNotMatch(restored, /Agreed/);
-  await eventually("the code's form", async () =>
-    /Enter your voting code/.test(await read("document.body.innerText")),
-  );
 });
 
 test("Back asks for a code when the page is loaded anew, and so does a reload after it", async () => {
