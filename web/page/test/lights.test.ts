@@ -84,6 +84,7 @@ function ask(view: LightView, [time, question = "", first, second, third]: strin
     fresh: () => view.isFresh(now),
     time: () => view.time(now),
     wait: () => view.provenWait(now),
+    "agreed-wait": () => view.agreedWait(now),
     quiet: () => view.isQuiet(now),
     closed: () => view.isClosed(now),
     usable: () => view.usable(numbers(first), now),

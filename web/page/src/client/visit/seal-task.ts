@@ -278,7 +278,7 @@ export class SealTask extends Task {
   private mustHurry(now: number): boolean {
     return (
       this.hours.needsTicket(now) &&
-      !(this.lights.provenWait(now) >= LIGHTS_LAG && this.hours.areLightsOfLastMinute(now))
+      !(this.lights.agreedWait(now) >= LIGHTS_LAG && this.hours.areLightsOfLastMinute(now))
     );
   }
 

@@ -6,16 +6,18 @@ const BACKLOG = 1000;
 
 type Figure = (light: Light) => number;
 
-/** The t-th greatest figure. */
-export const proven = (lights: readonly Light[], threshold: number, figure: Figure) =>
+/** The greatest figure that so many lights reach. */
+export const greatest = (lights: readonly Light[], count: number, figure: Figure) =>
   at(
     lights.map(figure).sort((a, b) => b - a),
-    threshold - 1,
+    count - 1,
   );
 
 /** One light of each of at least t authorities, and what follows from them together. */
 export class ChosenLights {
   readonly provenWait: number;
+  /** A proven figure is the greatest that so many of the lights reach. */
+  private readonly provers: number;
   private readonly out: number[];
   /** The wait against which others are far longer. Some authority that is not out has no more. */
   private readonly fairWait: number;
@@ -26,10 +28,13 @@ export class ChosenLights {
     /** A wait is far longer than another when it is over twice that, and this much more. */
     private readonly slack: number,
   ) {
-    this.provenWait = this.proven(waitOf);
     const named = lights
       .flatMap(({ silent }) => silent)
       .filter((j) => this.isAgreed(({ silent }) => silent.includes(j)));
+    // With only t left, the t-th greatest wait would be the shortest, and all would go there.
+    const gone = new Set(named.filter((j) => !this.of(j))).size;
+    this.provers = Math.max(1, threshold - Math.ceil(gone / 2));
+    this.provenWait = this.proven(waitOf);
     const waits = lights.filter(({ authority }) => !named.includes(authority)).map(waitOf);
     // If all who have a light are named, the names tell her nothing.
     const allNamed = waits.length === 0;
@@ -57,6 +62,10 @@ export class ChosenLights {
   }
 
   proven(figure: Figure): number {
-    return proven(this.lights, this.threshold, figure);
+    return greatest(this.lights, this.provers, figure);
+  }
+
+  agreed(figure: Figure): number {
+    return greatest(this.lights, this.threshold, figure);
   }
 }

@@ -1,6 +1,6 @@
 // The twin of Java's LightView. test/lights.test.ts holds the two to the same answers.
 import { at } from "../bytes.ts";
-import { ChosenLights, proven } from "./chosen-lights.ts";
+import { ChosenLights, greatest } from "./chosen-lights.ts";
 import { calls, indexAt, type Light, type LightFile, waitOf } from "./light.ts";
 
 /** A light is live while its time is within this many milliseconds of the proven time. */
@@ -35,7 +35,7 @@ export class LightView {
   take(read: LightFile, now: number): void {
     const firsts = byAuthority(read.lights).map((siblings) => at(siblings, 0));
     if (firsts.length < this.threshold) return;
-    this.offset = Math.max(this.offset, proven(firsts, this.threshold, ({ time }) => time) - now);
+    this.offset = Math.max(this.offset, greatest(firsts, this.threshold, ({ time }) => time) - now);
     this.file = read;
     this.readAt = now;
     this.claimed = this.chosen(read.lights);
@@ -52,6 +52,11 @@ export class LightView {
 
   provenWait(now: number): number {
     return this.believed(now, 0, (lights) => lights.provenWait);
+  }
+
+  /** The wait that t lights show, however many authorities are gone. */
+  agreedWait(now: number): number {
+    return this.believed(now, 0, (lights) => lights.agreed(waitOf));
   }
 
   /** The part of a wait that is spent in a line. */
@@ -126,10 +131,10 @@ export class LightView {
     return this.believed(now, false, (lights) => lights.isAgreed(({ closed }) => closed));
   }
 
-  /** The proven deadline, or the one that she knows if that is later. */
+  /** The deadline of t lights, or the one that she knows if that is later. */
   deadline(known: number, now: number): number {
     return this.believed(now, known, (lights) =>
-      lights.proven((it) => Math.max(known, it.deadline)),
+      lights.agreed((it) => Math.max(known, it.deadline)),
     );
   }
 
@@ -173,15 +178,19 @@ export class LightView {
   }
 
   /**
-   * Her own server, unless it has no light or its wait is too long beside a sibling's. Then she
-   * draws among the rest. Were she to take the shortest, so would all who read that file.
+   * Her own server, unless its wait is too long beside that of one sibling whom she draws. Were she
+   * to compare it with the shortest, all who read that file would go there.
    */
   private choose(siblings: Light[]): Light {
-    const longest = (1 + this.tolerance) * Math.min(...siblings.map(waitOf)) + this.slack;
-    const good = siblings.filter((light) => waitOf(light) <= longest);
+    const count = siblings.length;
+    if (count === 1) return at(siblings, 0);
     const numbers = this.servers(at(siblings, 0).authority);
-    const own = good.find(({ server }) => server === this.own(numbers));
-    return own ?? at(good, indexAt((this.place * numbers.length) % 1, good.length));
+    const draw = (this.place * numbers.length) % 1;
+    const own = siblings.findIndex(({ server }) => server === this.own(numbers));
+    const first = own < 0 ? indexAt(draw, count) : own;
+    const usual = at(siblings, first);
+    const other = at(siblings, (first + 1 + indexAt((draw * count) % 1, count - 1)) % count);
+    return waitOf(usual) > (1 + this.tolerance) * waitOf(other) + this.slack ? other : usual;
   }
 
   /** Her second draw, from 0 up to 1. */

@@ -13,6 +13,7 @@ import org.quorate.protocol.lights.Light;
  *   <li>While it is idle the call moves ever faster, so it crosses a long outage in seconds.
  *   <li>But an idle server gains no lead on t busy or unheard authorities. It may be idle only
  *       because it is new or cut off, and would then call its share of the whole backlog at once.
+ *   <li>A server with no line does not lag them either. So it is of use as soon as it is back.
  * </ul>
  *
  * <p>The figures were chosen in journal/lights.md.
@@ -97,6 +98,9 @@ public final class Calling {
       lead = Math.max(LEAD, calling - others);
     }
     crowd.called(calling - before, step);
+    if (line < NO_LINE) {
+      calling = Math.max(calling, others);
+    }
   }
 
   /** How far the call was behind the clock when it last moved. */

@@ -107,6 +107,16 @@ final class CallingTest {
     assertEquals(58_000, calling.behind());
   }
 
+  /** B2521. It is busy with the others' masks from the moment that it is back. */
+  @Test
+  void oneThatWasAwayAndHasNoLineCallsAsFarAsTheOthersAtOnce() {
+    pass(5_000, 0);
+    now += 25_000;
+    IntStream.rangeClosed(2, 5).forEach(j -> calling.hear(j, light(j, now, 5_000, 3_000), now));
+    calling.advance(0, false, now);
+    assertEquals(3_000, calling.behind());
+  }
+
   @Test
   void threeLiarsCannotHoldItsCallBack() {
     for (; now < 60_000; now += 500) {

@@ -19,12 +19,51 @@ final class TightScenarios {
     all.put("tight-one-paused", s -> paused(s, FarScenarios.ONE, BUSY));
     all.put("tight-three-paused", s -> paused(s, FarScenarios.THREE, 0.5));
     all.put("tight-board-stall", TightScenarios::boardStall);
+    all.put("tight-uneven", s -> uneven(s, 0.52));
+    all.put("tight-uneven-over", s -> uneven(s, 0.7));
     return all;
   }
 
   static Setting boardStall(Setting s) {
     Consumer<Crowd> toggle = crowd -> crowd.board.hasQuorum ^= true;
     return evening(s, BUSY, 3).at(BEGINS, toggle).at(BEGINS + 3, toggle);
+  }
+
+  /**
+   * As on rented machines: each authority has three servers, whose speeds differ and drift, and
+   * which stop for tens of ms. Three sites then pause for 25 s.
+   */
+  static Setting uneven(Setting s, double load) {
+    FarScenarios.distant(s).speed = 0.7 * s.servers / 3;
+    s.servers = 3;
+    s.sockets = 6_000 * s.cores;
+    s.hastyShare = 0.001;
+    s.reading = 12_000;
+    s.boardLatency = 300;
+    s.boardSpread = 0.2;
+    s.deviceLag = 8;
+    s.at(0, c -> c.vary(m -> drift(c, m, m.speed * c.random.nextDouble(0.6, 1.4))));
+    return FarScenarios.strike(s, FarScenarios.THREE, FarScenarios.PAUSE, 25, 50)
+        .arrive(55, load * s.capacity())
+        .window("healthy", 18, 23)
+        .window("as they fail", 24, 29)
+        .window("fault", 30, 49)
+        .window("after it", 50, 70);
+  }
+
+  private static void drift(Crowd crowd, Processor machine, double usual) {
+    machine.speed = usual * crowd.random.nextDouble(0.7, 1.3);
+    crowd.time.after(
+        crowd.random.nextInt(4_000),
+        () -> {
+          machine.pauses++;
+          crowd.time.after(
+              (long) (40 * crowd.random.nextExponential()),
+              () -> {
+                machine.pauses--;
+                drift(crowd, machine, usual);
+              });
+        });
   }
 
   private static Setting paused(Setting s, List<Integer> sites, double load) {

@@ -6,7 +6,14 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One light of each of at least t authorities, and what follows from them together. */
+/**
+ * One light of each of at least t authorities, and what follows from them together.
+ *
+ * <p>An authority is <em>gone</em> if it has no light and t name it silent. With only t left, the
+ * t-th greatest wait would be the shortest, so all would go to one authority and give up on the
+ * rest. So half of those that are gone count as greater than any. A proven figure is then still an
+ * honest one's at most, while fewer than t authorities lie or are gone.
+ */
 final class ChosenLights {
   /** A proven wait of more is a backlog. */
   private static final int BACKLOG = 1_000;
@@ -16,6 +23,9 @@ final class ChosenLights {
 
   private final int threshold;
   private final int slack;
+
+  /** A proven figure is the greatest that so many of the lights reach. */
+  private final int provers;
 
   /** A bit for each authority that is out. */
   private final long out;
@@ -28,7 +38,6 @@ final class ChosenLights {
     this.slack = slack;
     this.lights = lights;
     this.threshold = threshold;
-    provenWait = (int) proven(lights, threshold, Light::waitMs);
     long named = named();
     int shortest = Integer.MAX_VALUE;
     long lit = 0;
@@ -36,6 +45,8 @@ final class ChosenLights {
       lit |= 1L << light.authority();
       shortest = has(named, light.authority()) ? shortest : Math.min(shortest, light.waitMs());
     }
+    provers = Math.max(1, threshold - Math.ceilDiv(Long.bitCount(named & ~lit), 2));
+    provenWait = (int) greatest(lights, provers, Light::waitMs);
     // If all who have a light are named, the names tell her nothing.
     boolean allNamed = shortest == Integer.MAX_VALUE;
     out = allNamed ? 0 : provenWait > BACKLOG ? named & ~lit : named;
@@ -80,15 +91,19 @@ final class ChosenLights {
   }
 
   long proven(ToLongFunction<Light> figure) {
-    return proven(lights, threshold, figure);
+    return greatest(lights, provers, figure);
   }
 
-  /** The t-th greatest figure. */
-  static long proven(List<Light> lights, int threshold, ToLongFunction<Light> figure) {
+  long agreed(ToLongFunction<Light> figure) {
+    return greatest(lights, threshold, figure);
+  }
+
+  /** The greatest figure that so many lights reach. */
+  static long greatest(List<Light> lights, int count, ToLongFunction<Light> figure) {
     long[] figures = new long[lights.size()];
     Arrays.setAll(figures, i -> figure.applyAsLong(lights.get(i)));
     Arrays.sort(figures);
-    return figures[figures.length - threshold];
+    return figures[figures.length - count];
   }
 
   private boolean isFarLonger(int wait, int other) {

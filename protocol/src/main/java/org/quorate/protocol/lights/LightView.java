@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A <em>proven</em> figure is the t-th greatest among the authorities, so an honest one has
- *       reported at least as much.
+ *       reported at least as much. Authorities that are gone count as faulty too: see {@link
+ *       ChosenLights}.
  *   <li>A good light never draws her. Lights only make her pass over authorities in her own random
  *       order, and never over all of them.
  *   <li>No light delays or diverts her before its signature is checked.
@@ -63,7 +64,7 @@ public final class LightView {
   public void take(LightFile read, long now) {
     List<Light> firsts = oneOfEach(read.lights(), List::getFirst);
     if (firsts.size() >= threshold) {
-      offset = Math.max(offset, ChosenLights.proven(firsts, threshold, Light::time) - now);
+      offset = Math.max(offset, ChosenLights.greatest(firsts, threshold, Light::time) - now);
       file = read;
       readAt = now;
       claimed = chosen(read.lights());
@@ -81,6 +82,11 @@ public final class LightView {
 
   public int provenWait(long now) {
     return believed(now, 0, lights -> lights.provenWait);
+  }
+
+  /** The wait that t lights show, however many authorities are gone. */
+  public int agreedWait(long now) {
+    return believed(now, 0, lights -> (int) lights.agreed(Light::waitMs));
   }
 
   /** The part of a wait that is spent in a line. */
@@ -165,9 +171,9 @@ public final class LightView {
     return believed(now, false, lights -> lights.isAgreed(Light::closed));
   }
 
-  /** The proven deadline in ms since 1970, or the one that she knows if that is later. */
+  /** The deadline of t lights, in ms since 1970, or the one that she knows if that is later. */
   public long deadline(long known, long now) {
-    return believed(now, known, lights -> Math.max(known, lights.proven(Light::deadline)));
+    return believed(now, known, lights -> Math.max(known, lights.agreed(Light::deadline)));
   }
 
   /** The answer by her live lights. Any but the harmless one must follow from signed ones alone. */
@@ -206,28 +212,24 @@ public final class LightView {
   }
 
   /**
-   * Her own server, unless it has no light or its wait is too long beside a sibling's. Then she
-   * draws among the rest. Were she to take the shortest, so would all who read that file.
+   * Her own server, unless its wait is too long beside that of one sibling whom she draws. Were she
+   * to compare it with the shortest, all who read that file would go there, however many servers
+   * they left. This way none gets more than twice its share.
    */
   private Light choose(List<Light> siblings) {
     if (siblings.size() == 1) {
       return siblings.getFirst();
     }
-    int shortest = Integer.MAX_VALUE;
-    for (Light light : siblings) {
-      shortest = Math.min(shortest, light.waitMs());
-    }
     List<Integer> numbers = servers.apply(siblings.getFirst().authority());
-    List<Light> good = new ArrayList<>();
-    for (Light light : siblings) {
-      if (light.waitMs() <= (1 + tolerance()) * shortest + slack()) {
-        if (light.server() == own(numbers)) {
-          return light;
-        }
-        good.add(light);
-      }
+    int count = siblings.size();
+    double draw = place * numbers.size() % 1;
+    int first = LightParts.index(draw, count);
+    for (int i = 0; i < count; i++) {
+      first = siblings.get(i).server() == own(numbers) ? i : first;
     }
-    return good.get(LightParts.index(place * numbers.size() % 1, good.size()));
+    Light usual = siblings.get(first);
+    Light other = siblings.get((first + 1 + LightParts.index(draw * count % 1, count - 1)) % count);
+    return usual.waitMs() > (1 + tolerance()) * other.waitMs() + slack() ? other : usual;
   }
 
   /**

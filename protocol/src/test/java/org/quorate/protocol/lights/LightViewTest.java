@@ -113,6 +113,7 @@ final class LightViewTest {
       case "fresh" -> view.isFresh(now);
       case "time" -> view.time(now).stream().boxed().toList();
       case "wait" -> view.provenWait(now);
+      case "agreed-wait" -> view.agreedWait(now);
       case "quiet" -> view.isQuiet(now);
       case "closed" -> view.isClosed(now);
       case "usable" -> view.usable(numbers(words[2]), now);

@@ -327,7 +327,7 @@ public final class SealTask extends Task {
   /** An honest server that has had a line in the last minute will want no ticket. */
   private boolean mustHurry(long now) {
     return hours.needsTicket(now)
-        && !(lights.provenWait(now) >= LIGHTS_LAG && hours.areLightsOfLastMinute(now));
+        && !(lights.agreedWait(now) >= LIGHTS_LAG && hours.areLightsOfLastMinute(now));
   }
 
   private Peer spendOn(int authority, long now) {
