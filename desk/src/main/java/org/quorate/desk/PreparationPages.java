@@ -21,6 +21,7 @@ import org.quorate.desk.prepare.OfficeFolder;
 import org.quorate.desk.prepare.OrganiserSteps;
 import org.quorate.desk.prepare.OrganiserSteps.LettersFor;
 import org.quorate.desk.prepare.OrganiserSteps.Step;
+import org.quorate.desk.prepare.RunOff;
 import org.quorate.election.standing.OrganiserKey;
 import org.quorate.mail.CodeDeliveries;
 import org.quorate.mail.CodeDeliveries.Route;
@@ -174,6 +175,7 @@ final class PreparationPages {
       case MAKE_PREVIEW -> work.makePreview(addressLines(call), deadline());
       case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
           work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
+      case WITHDRAW -> work.withdraw();
       case ISSUE_CODES -> work.issueCodes();
       case SEND_TRIAL -> work.sendTrial(call.field("email"));
       case SEND_CODES -> work.sendCodes(number(call, "rate"));
@@ -265,6 +267,7 @@ final class PreparationPages {
 
   private void fill(PageCall call, String page) throws IOException {
     Map<String, Object> model = call.model;
+    model.put("servesSite", work.settings.isOneOfMany());
     model.put("site", work.settings.site().toString());
     model.put("siteFolder", folder.site.toAbsolutePath().normalize().toString());
     switch (page) {
@@ -279,10 +282,21 @@ final class PreparationPages {
       case "result" -> {
         model.put("results", files.links("result"));
         model.put("hasResult", !files.links("result").isEmpty());
+        List<RunOff> runOffs = work.settings.isOneOfMany() ? work.next().runOffs() : List.of();
+        model.put("runOffs", runOffs.stream().map(PreparationPages::row).toList());
+        model.put("hasRunOffs", !runOffs.isEmpty());
         model.put("canClose", Files.exists(folder.officerKeys));
       }
       default -> fillSetUp(call);
     }
+  }
+
+  private static Map<String, Object> row(RunOff runOff) {
+    return Map.of(
+        "number", runOff.question().number(),
+        "text", runOff.question().text(),
+        "options", String.join(", ", runOff.names()),
+        "isNeeded", runOff.isNeeded());
   }
 
   private void fillCodes(PageCall call) throws IOException {
@@ -377,6 +391,7 @@ final class PreparationPages {
     call.model.put("fault", folder.faultWithList().orElse(""));
     boolean namesHosts = folder.draft().namesHosts();
     OrganiserKey key = work.settings.key();
+    call.model.put("canWithdraw", work.canWithdraw());
     call.model.put("namesHosts", namesHosts);
     call.model.put("organiser", key == null ? "" : key.organiser().line());
     call.model.put(
