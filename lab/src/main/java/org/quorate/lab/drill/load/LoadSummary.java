@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.base.Json;
 import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.HistoryFile;
@@ -21,7 +22,7 @@ import org.quorate.lab.drill.report.Usage;
  * @param receipts some of the receipts as the voters got them, by position
  * @param counters the client's own counts of sessions, retries and the like
  * @param steps how long its voters' requests took, by the second in which they ended
- * @param maxLagMs the most by which it started a voter late; that time counts as her wait
+ * @param lateMs for each second, the most by which it was behind; that counts in its voters' waits
  * @param shortages what it ran short of, in words; its figures then say little about the servers
  */
 public record LoadSummary(
@@ -31,7 +32,7 @@ public record LoadSummary(
     Map<String, Long> counters,
     Map<Integer, Map<String, Histogram>> steps,
     Usage usage,
-    int maxLagMs,
+    List<Integer> lateMs,
     List<String> shortages) {
 
   /** All that one load generator saw. */
@@ -43,7 +44,7 @@ public record LoadSummary(
 
     public void write(Path summaryFile, Path historyFile) throws IOException {
       HistoryFile.write(historyFile, history);
-      Files.writeString(summaryFile, DrillJson.pretty(summary));
+      Files.write(summaryFile, Json.MAPPER.writeValueAsBytes(summary));
     }
   }
 }
