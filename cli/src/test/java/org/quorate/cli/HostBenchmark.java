@@ -1,6 +1,8 @@
 package org.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.IOException;
 import java.net.URI;
@@ -10,11 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,12 +21,15 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.base.Require;
+import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.OrganiserKey;
@@ -49,92 +51,184 @@ import org.quorate.voter.visit.Verdict;
  * Times standing services, as real processes on this machine. All are replicas, and 3 of 4 or 7 of
  * 10 are authorities too. Each ballot must get a receipt.
  *
- * <p>Usage: {@code scripts/run-test-program HostBenchmark NEW_FOLDER HOSTS VOTES AWAKE_VOTES
- * FIRST_PORT}, in the checkout.
+ * <p>Usage: {@code scripts/run-test-program HostBenchmark FOLDER HOSTS FIRST_PORT STEP...}, in the
+ * checkout. The folder keeps its hosts and votes for later runs. The steps are:
+ *
+ * <ul>
+ *   <li>{@code add=N} sets up N more votes of 100 members
+ *   <li>{@code ask} times a vote of 5,000 members, from the request to a first receipt
+ *   <li>{@code idle=SECONDS} waits, and then reports the first host's use
+ *   <li>{@code restart=N} kills all hosts, and then casts a ballot in each of N votes at once
+ *   <li>{@code stranger} asks every vote for something, every 10 s from then on
+ *   <li>{@code one} times a ballot in each of five votes, one after another
+ *   <li>{@code busy=RATE} casts so many ballots a second in a new vote
+ * </ul>
  */
 final class HostBenchmark {
   private static final Duration LIMIT = Duration.ofMinutes(5);
   private static final Pattern CODE = Pattern.compile("(?<![#\\w-])\\w{5}(-\\w{5}){7}");
 
-  /** In seconds, so that votes fall asleep while it runs. */
-  private static final int BRIEF_LEASE = 12;
+  /** In seconds, so that votes fall asleep while more are added. */
+  private static final int BRIEF_LEASE = 6;
 
-  private static final int SET_UPS_AT_ONCE = 6;
+  private static final int SET_UPS_AT_ONCE = 8;
+  private static final int WARM_SECONDS = 20;
+  private static final int BUSY_SECONDS = 20;
 
-  private record Vote(Manifest manifest, Deque<String> codes) {}
+  private record Vote(Path dir, Manifest manifest, List<String> codes) {
+    static Vote in(Path dir) throws IOException {
+      var codes = CODE.matcher(Files.readString(dir.resolve("codes.csv"))).results();
+      return new Vote(
+          dir,
+          ElectionFolder.readManifest(dir.resolve("election")),
+          codes.map(MatchResult::group).distinct().toList());
+    }
+
+    /** One that no run has used. */
+    synchronized String nextCode() throws IOException {
+      Path used = Files.write(dir.resolve("used"), new byte[1], CREATE, APPEND);
+      return codes.get((int) Files.size(used) - 1);
+    }
+  }
 
   private final Path dir;
   private final int firstPort;
   private final int size;
-  private final OrganiserKey key = OrganiserKey.generate("Benchmark");
+  private final OrganiserKey key;
   private final List<Organisation> hosts = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
-  private final HttpNetwork network = HttpNetwork.client(2);
-  private final AtomicInteger made = new AtomicInteger();
+  private final List<Vote> votes = new ArrayList<>();
+  private final HttpNetwork network =
+      HttpNetwork.client(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
 
-  private HostBenchmark(Path dir, int size, int firstPort) {
+  private HostBenchmark(Path dir, int size, int firstPort) throws IOException {
     this.size = size;
     this.dir = dir;
     this.firstPort = firstPort;
+    if (!Files.exists(dir.resolve("key"))) {
+      OrganiserKey.generate("Benchmark").write(dir.resolve("key"));
+    }
+    key = OrganiserKey.read(dir.resolve("key"));
+    try (Stream<Path> all = Files.list(dir)) {
+      for (Path one : all.filter(it -> it.toString().contains("/small-")).sorted().toList()) {
+        votes.add(Vote.in(one));
+      }
+    }
   }
 
   public static void main(String[] args) throws Exception {
     HostBenchmark benchmark =
         new HostBenchmark(
-            Files.createDirectory(Path.of(args[0])),
+            Files.createDirectories(Path.of(args[0])),
             Integer.parseInt(args[1]),
-            Integer.parseInt(args[4]));
+            Integer.parseInt(args[2]));
     try {
-      benchmark.run(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+      benchmark.install();
+      for (String step : List.of(args).subList(3, args.length)) {
+        String[] parts = step.split("=", -1);
+        benchmark.take(parts[0], parts.length > 1 ? Integer.parseInt(parts[1]) : 0);
+      }
     } finally {
       benchmark.kill();
       benchmark.network.close();
     }
   }
 
-  private void run(int count, int awake) throws Exception {
-    install();
-    start(BRIEF_LEASE);
-    for (int round = 1; round <= 3; round++) {
-      long began = System.nanoTime();
-      cast(open(5_000));
-      say("ask to first receipt, 5,000 members, run %d: %.1f s", round, since(began));
+  private void take(String step, int number) throws Exception {
+    if (processes.isEmpty() && !step.equals("restart")) {
+      start(step.equals("add") ? BRIEF_LEASE : 600);
     }
-    Thread.sleep(Duration.ofSeconds(BRIEF_LEASE + 6));
-    report("3 votes asleep");
     long began = System.nanoTime();
-    Callable<Vote> small =
-        () -> {
-          Vote vote = open(100);
-          cast(vote);
-          return vote;
-        };
-    List<Vote> votes = runAll(SET_UPS_AT_ONCE, Collections.nCopies(count, small));
-    say("%d votes of 100 members, each with a ballot: %.0f s", count, since(began));
-    Thread.sleep(Duration.ofSeconds(BRIEF_LEASE + 6));
-    report(count + " votes asleep");
-    double[] waits = new double[Math.min(count, 5)];
-    for (int i = 0; i < waits.length; i++) {
-      waits[i] = cast(votes.get(i));
+    switch (step) {
+      case "add" -> {
+        Callable<Vote> small =
+            () -> {
+              Vote vote = open("small-", 100);
+              cast(vote);
+              return vote;
+            };
+        votes.addAll(runAll(SET_UPS_AT_ONCE, Collections.nCopies(number, small)));
+        say("%d votes of 100 members, each with a ballot: %.0f s", number, since(began));
+        kill();
+      }
+      case "ask" -> {
+        cast(open("large-", 5_000));
+        say("ask to first receipt, 5,000 members: %.1f s", since(began));
+      }
+      case "idle" -> {
+        Thread.sleep(Duration.ofSeconds(number));
+        report(votes.size() + " votes");
+      }
+      case "restart" -> restart(number);
+      case "stranger" -> askEveryVote();
+      case "one" -> {
+        List<Double> waits = runAll(1, casts(votes.reversed().subList(0, 5)));
+        say("a ballot in each of five votes: %s", spread(waits));
+      }
+      case "busy" -> busy(number);
+      default -> throw new IllegalArgumentException("no such step: " + step);
     }
-    Arrays.sort(waits);
-    say(
-        "a ballot in a sleeping vote: median %.2f s, longest %.2f s",
-        waits[waits.length / 2], waits[waits.length - 1]);
+  }
 
+  private void restart(int count) throws Exception {
     kill();
-    began = System.nanoTime();
+    long began = System.nanoTime();
     start(600);
-    say("restart: all listen after %.1f s", since(began));
-    cast(votes.getLast());
-    say("restart: first receipt after %.1f s", since(began));
-    began = System.nanoTime();
-    runAll(
-        awake,
-        votes.subList(0, awake).stream().<Callable<Double>>map(vote -> () -> cast(vote)).toList());
-    say("a ballot in each of %d sleeping votes at once: %.1f s", awake, since(began));
-    Thread.sleep(10_000);
-    report(awake + " votes awake");
+    double listening = since(began);
+    List<Double> waits = runAll(count, casts(votes.subList(0, count)));
+    say(
+        "restart: all listen after %.1f s, and %d votes have given a receipt after %.1f s (%s)",
+        listening, count, since(began), spread(waits));
+  }
+
+  private void askEveryVote() {
+    for (Vote vote : votes) {
+      var _ =
+          network.send(
+              Endpoints.counter(vote.manifest.definition(), 1), Request.get("/hello/0"), LIMIT);
+    }
+    network.after(Duration.ofSeconds(10), this::askEveryVote);
+  }
+
+  /** Members come at this rate, whether or not earlier ones have been served. */
+  private void busy(int rate) throws Exception {
+    Vote vote = open("large-", rate * (WARM_SECONDS + BUSY_SECONDS) + 1);
+    cast(vote);
+    List<Future<Double>> timed = new ArrayList<>();
+    double before = 0;
+    try (VotingClient client = new VotingClient(vote.manifest, network, 4);
+        ExecutorService members = Executors.newVirtualThreadPerTaskExecutor()) {
+      long began = System.nanoTime();
+      for (int i = 0; i < rate * (WARM_SECONDS + BUSY_SECONDS); i++) {
+        LockSupport.parkNanos(began + i * 1_000_000_000L / rate - System.nanoTime());
+        before = i == rate * WARM_SECONDS ? cpuSeconds(processes) : before;
+        timed.add(members.submit(() -> cast(client, vote)));
+      }
+    }
+    double cores = (cpuSeconds(processes) - before) / BUSY_SECONDS;
+    say(
+        "%d ballots a second, beside %d votes: %s, %.2f cores in all hosts",
+        rate,
+        votes.size(),
+        spread(timed.stream().map(Future::resultNow).skip((long) rate * WARM_SECONDS).toList()),
+        cores);
+  }
+
+  private List<Callable<Double>> casts(List<Vote> some) {
+    return some.stream().<Callable<Double>>map(vote -> () -> cast(vote)).toList();
+  }
+
+  private static String spread(List<Double> waits) {
+    List<Double> sorted = waits.stream().sorted().toList();
+    return "median %.3f s, p99 %.3f s, longest %.3f s"
+        .formatted(
+            sorted.get(sorted.size() / 2), sorted.get(sorted.size() * 99 / 100), sorted.getLast());
+  }
+
+  private static double cpuSeconds(List<Process> some) {
+    return some.stream()
+        .mapToDouble(one -> one.info().totalCpuDuration().orElseThrow().toMillis() / 1e3)
+        .sum();
   }
 
   private static <T> List<T> runAll(int atOnce, List<Callable<T>> tasks) throws Exception {
@@ -211,8 +305,8 @@ final class HostBenchmark {
   }
 
   /** From the request to the codes. */
-  private Vote open(int members) throws IOException, InterruptedException {
-    Path own = Files.createDirectory(dir.resolve("vote-" + made.getAndIncrement()));
+  private Vote open(String kind, int members) throws IOException, InterruptedException {
+    Path own = Files.createTempDirectory(dir, kind);
     StringBuilder list = new StringBuilder("member_id,name\n");
     IntStream.range(0, members).forEach(i -> list.append("m%05d,Member %d\n".formatted(i, i)));
     DateTimeFormatter time =
@@ -240,16 +334,21 @@ final class HostBenchmark {
     Manifest manifest = HostedSetUp.run(papers, key, Operator.AGREEING, _ -> {}, _ -> {});
     new Registrar(papers.members(), papers.election(), papers.secret(), Progress.NONE)
         .issueCodes(URI.create("https://vote.example.org/"), own.resolve("codes.csv"));
-    var codes = CODE.matcher(Files.readString(own.resolve("codes.csv"))).results();
-    return new Vote(manifest, new ArrayDeque<>(codes.map(MatchResult::group).distinct().toList()));
+    return Vote.in(own);
+  }
+
+  private double cast(Vote vote) throws IOException {
+    try (Network own = network.withOwnConnections();
+        VotingClient client = new VotingClient(vote.manifest, own, 1)) {
+      return cast(client, vote);
+    }
   }
 
   /** One member, who presses Cast as she arrives. Returns her wait in seconds. */
-  private double cast(Vote vote) {
+  private double cast(VotingClient client, Vote vote) throws IOException {
+    Credential credential = Credential.parse(vote.manifest, vote.nextCode());
     long began = System.nanoTime();
-    try (Network own = network.withOwnConnections();
-        VotingClient client = new VotingClient(vote.manifest, own, 1)) {
-      Credential credential = Credential.parse(vote.manifest, vote.codes.pop());
+    try (Network own = network.withOwnConnections()) {
       Verdict verdict =
           Futures.join(client.atHome(own).vote(credential, new boolean[] {true}), LIMIT);
       Require.that(verdict instanceof Verdict.Receipt, "no receipt: " + verdict);
@@ -260,11 +359,10 @@ final class HostBenchmark {
   /** The first host's use while nobody votes, with its live heap after a full collection. */
   private void report(String when) throws IOException, InterruptedException {
     Process first = processes.getFirst();
-    Duration before = first.info().totalCpuDuration().orElseThrow();
+    double before = cpuSeconds(List.of(first));
     long began = System.nanoTime();
     Thread.sleep(10_000);
-    double cores =
-        first.info().totalCpuDuration().orElseThrow().minus(before).toMillis() / 1e3 / since(began);
+    double cores = (cpuSeconds(List.of(first)) - before) / since(began);
     String status = Files.readString(Path.of("/proc/" + first.pid() + "/status"));
     Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
     Process histogram =
