@@ -39,6 +39,7 @@ import org.quorate.authority.lights.LightSource;
 import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
+import org.quorate.base.HeapShare;
 import org.quorate.base.RepeatedTask;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.health.DiskSpace;
@@ -448,7 +449,7 @@ public final class AuthorityNode implements AutoCloseable {
     int sealer = (self.number() - 1) * servers().size() + servers().indexOf(address);
     BallotPoster poster = new BallotPoster(self.manifest(), network, sealer);
     relayed.follow(poster::highestHead);
-    long heap = Runtime.getRuntime().maxMemory();
+    long heap = HeapShare.bytes();
     int sessions = SessionTable.capacity(self.parameters(), heap);
     CastingServer casting =
         own(

@@ -16,6 +16,7 @@ import org.quorate.host.HostFolder;
 import org.quorate.host.Permission;
 import org.quorate.host.StandingService;
 import org.quorate.host.VoteFolder;
+import org.quorate.host.VoteLog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -226,6 +227,7 @@ final class HostCommand {
               server.filters(),
               server.metrics);
       HostFolder host = folder.open();
+      System.setErr(new VoteLog(System.err));
       Group.warmUpInBackground();
       return ServerOptions.runUntilStopped(() -> StandingService.start(host, settings));
     }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
@@ -160,7 +159,7 @@ public final class HostFolder {
    */
   public boolean announceChange(VoteFolder vote) {
     Duration patience = Duration.ofSeconds(5);
-    Request call = Request.post(HostedVote.WAKE_PATH + vote.id(), new ByteWriter().u32(0).bytes());
+    Request call = Request.post(HostedVote.WAKE_PATH + vote.id(), new byte[0]);
     try (Network own = HttpNetwork.node(tls, 1)) {
       return Futures.awaitIo(own.send(self.endpoint(), call, patience), patience).status() == 200;
     } catch (IOException _) {

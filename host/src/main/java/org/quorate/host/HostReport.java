@@ -51,11 +51,13 @@ final class HostReport {
     MultiGauge states = gauge(metrics, "quorate.vote.state", "1 for each vote's state");
     MultiGauge awake = gauge(metrics, "quorate.vote.awake", "Whether a vote's nodes are to run");
     MultiGauge trouble = gauge(metrics, "quorate.vote.trouble", "Whether a vote has trouble");
+    MultiGauge inLine = gauge(metrics, "quorate.vote.in.line", "Whether a vote waits to wake");
     Routes routes = new Routes().observed(metrics, "", this::health);
     return request -> {
       synchronized (this) {
         states.register(rows(id -> Tags.of("state", stateOf(id)), _ -> true, true), true);
         awake.register(rows(_ -> Tags.empty(), HostedVote::isAwake, false), true);
+        inLine.register(rows(_ -> Tags.empty(), HostedVote::isInLine, false), true);
         trouble.register(rows(_ -> Tags.empty(), HostedVote::hasTrouble, true), true);
         return routes.handle(request);
       }

@@ -11,8 +11,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.HeapShare;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
@@ -46,8 +48,8 @@ final class HostedNode implements AutoCloseable {
   }
 
   /** Its threads and theirs are in this group, so that the death of one ends only this run. */
-  private final class Run extends ThreadGroup {
-    final NodeNetwork network = new NodeNetwork(dial.get(), ports);
+  private final class Run extends ThreadGroup implements HeapShare, VoteLog.Named {
+    final NodeNetwork network = new NodeNetwork(dial.get(), ports, vote);
     volatile @Nullable AutoCloseable node;
     volatile @Nullable Throwable failure;
     volatile boolean isEnding;
@@ -56,12 +58,23 @@ final class HostedNode implements AutoCloseable {
       super(name);
     }
 
+    @Override
+    public long heapBytes() {
+      return heap.getAsLong();
+    }
+
+    @Override
+    public String vote() {
+      return vote;
+    }
+
     void fail(Throwable cause) {
       network.cut();
       if (failure == null && !isEnding) {
         failure = cause;
-        LOG.error("{} stops, with nothing more confirmed", name, cause);
-        onFailure.run();
+        VoteLog.of(vote)
+            .run(() -> LOG.error("its {} stops, with nothing more confirmed", role, cause));
+        onChange.run();
       } else {
         LOG.debug("{} failed as it was ending", name, cause);
       }
@@ -78,6 +91,7 @@ final class HostedNode implements AutoCloseable {
           ports.values().forEach(NodePort::open);
         }
       }
+      onChange.run();
     }
 
     @Override
@@ -87,9 +101,12 @@ final class HostedNode implements AutoCloseable {
   }
 
   private final String name;
+  private final String role;
   private final Supplier<Network> dial;
   private final Starter starter;
-  private final Runnable onFailure;
+  private final Runnable onChange;
+  private final String vote;
+  private final LongSupplier heap;
   private final Map<String, NodePort> ports = new LinkedHashMap<>();
   private @Nullable Run run;
   private Duration pause = FIRST_PAUSE;
@@ -98,16 +115,29 @@ final class HostedNode implements AutoCloseable {
   private volatile String fault = "";
   private volatile boolean canStart = true;
 
-  /** {@code dial} gives a client that proves the node's key. */
-  HostedNode(String name, Supplier<Network> dial, Starter starter, Runnable onFailure) {
-    this.name = name;
+  /**
+   * @param dial gives a client that proves the node's key
+   * @param heap the bytes that it may plan with
+   * @param onChange hears when it has become ready, or has failed
+   */
+  HostedNode(
+      String role,
+      String vote,
+      Supplier<Network> dial,
+      LongSupplier heap,
+      Starter starter,
+      Runnable onChange) {
+    name = "the " + role + " of vote " + vote;
+    this.role = role;
+    this.vote = vote;
+    this.heap = heap;
     this.dial = dial;
     this.starter = starter;
-    this.onFailure = onFailure;
+    this.onChange = onChange;
   }
 
   /** The first is its public one. Add them before it runs. */
-  void addPort(SharedPort shared, ListenOptions options, Set<Pin> nodes, Runnable demand) {
+  void addPort(SharedPort shared, ListenOptions options, Set<Pin> nodes, Demand demand) {
     ports.put(options.address(), new NodePort(shared, options, nodes, demand, () -> canStart));
   }
 
@@ -175,9 +205,8 @@ final class HostedNode implements AutoCloseable {
     ports.values().forEach(NodePort::shut);
   }
 
-  /** Whether anyone waits for it to be ready. */
-  boolean isAwaited() {
-    return ports.values().stream().anyMatch(NodePort::holdsRequests);
+  boolean isStarting() {
+    return run != null && !ports.values().stream().allMatch(NodePort::isOpen);
   }
 
   /** The answer at its public port, if it runs. */
@@ -186,12 +215,12 @@ final class HostedNode implements AutoCloseable {
   }
 
   /** Why its last run failed, or what is wrong with this one. Starting is no trouble. */
-  Optional<String> trouble(Instant now) {
+  Optional<String> trouble(Instant now, boolean hasPartners) {
     if (!fault.isEmpty()) {
       return Optional.of(fault);
     }
     return ask(Routes.HEALTH)
-        .filter(_ -> now.isAfter(startedAt.plus(LONGEST_PAUSE)))
+        .filter(_ -> hasPartners && now.isAfter(startedAt.plus(LONGEST_PAUSE)))
         .map(Health::of)
         .filter(health -> !health.faults().isEmpty())
         .map(Health::cause);

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.base.Require;
 import org.quorate.boardclient.health.CountedDeadline;
@@ -51,6 +50,9 @@ final class HostedVote implements AutoCloseable {
   /** So that a clock that is set, or a machine that was suspended, is noticed. */
   private static final Duration LONGEST_SLEEP = Duration.ofMinutes(10);
 
+  /** Until then a node that misses its partners is in no trouble. */
+  private static final Duration PARTNERS_WAKE = Duration.ofSeconds(30);
+
   private static final Duration AFTER_A_FAULT = Duration.ofSeconds(30);
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(10);
 
@@ -58,7 +60,7 @@ final class HostedVote implements AutoCloseable {
   private final Premises premises;
   private final VoteFolder folder;
   private final VoteSetUp setUp;
-  private final SleepRule sleep;
+  private final Places.Place place;
   private final Runnable onDeleted;
   private final AtomicBoolean reviewIsDue = new AtomicBoolean();
 
@@ -75,8 +77,7 @@ final class HostedVote implements AutoCloseable {
   private volatile List<String> troubles;
   private volatile boolean awake;
 
-  /** Whether the partners were last told to stay awake, so that a request needs no review. */
-  private volatile boolean isTelling;
+  private volatile boolean isSetUp;
 
   HostedVote(Premises premises, VoteFolder folder, Runnable onDeleted) throws IOException {
     this.onDeleted = onDeleted;
@@ -86,12 +87,7 @@ final class HostedVote implements AutoCloseable {
     state = folder.state();
     troubles = folder.troubles();
     setUp = new VoteSetUp(folder, request, premises.folder().signing);
-    sleep =
-        new SleepRule(
-            premises.settings().lease(),
-            request.sketch().closes(),
-            request.erases(),
-            ByteBuffer.wrap(request.id()).getLong());
+    place = premises.places().add(folder.id(), this::reviewSoon);
   }
 
   State state() {
@@ -100,6 +96,11 @@ final class HostedVote implements AutoCloseable {
 
   boolean isAwake() {
     return awake;
+  }
+
+  /** Whether it waits for its turn to wake. */
+  boolean isInLine() {
+    return place.isInLine();
   }
 
   boolean hasTrouble() {
@@ -142,7 +143,7 @@ final class HostedVote implements AutoCloseable {
     if (answer == ExtensionCall.Answer.WAITING && !before.equals(Optional.of(call))) {
       LOG.warn(
           "vote {}: the organiser asks for a later close, {}", folder.shortId(), call.closes());
-      demand();
+      place.addDuty();
     }
     return answer.encode();
   }
@@ -178,27 +179,23 @@ final class HostedVote implements AutoCloseable {
       state = folder.state();
       // Its addresses answer before the organiser hears of it.
       var _ = openNodes();
-      demand();
+      place.addDuty();
+      var _ = place.ask();
     }
     return answer;
   }
 
-  private void demand() {
-    sleep.demand(premises.now());
-    if (!isTelling) {
+  /**
+   * Takes a partner's {@link Need}. Returns false unless the caller is one of its organisations.
+   */
+  boolean hear(@Nullable Pin caller, byte[] need) {
+    if (folder.self.pin().equals(caller)) {
+      // One of the operator's commands has changed its folder.
       reviewSoon();
-    }
-  }
-
-  /** Returns false unless the caller is one of this vote's organisations. */
-  boolean wakeFor(@Nullable Pin caller, Duration time) {
-    if (request.organisations().stream().noneMatch(one -> one.pin().equals(caller))) {
+    } else if (request.organisations().stream().noneMatch(one -> one.pin().equals(caller))) {
       return false;
-    }
-    sleep.partnerWants(premises.now(), time);
-    // The operator's commands call with the host's own key, when they have changed its folder.
-    if (!awake || folder.self.pin().equals(caller)) {
-      reviewSoon();
+    } else if (isSetUp) {
+      place.hear(Need.decode(need));
     }
     return true;
   }
@@ -246,6 +243,7 @@ final class HostedVote implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       found.add(Objects.toString(e.getMessage(), e.toString()));
       nodes.values().forEach(HostedNode::refuse);
+      place.woken();
       next = AFTER_A_FAULT;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -276,23 +274,20 @@ final class HostedVote implements AutoCloseable {
     if (closed) {
       return LONGEST_SLEEP;
     }
-    sleep.plan(folder.closes(), folder.ending().day());
-    Duration asleep = Collections.min(List.of(sleep.untilNext(now), LONGEST_SLEEP));
+    Duties duties =
+        new Duties(
+            premises.settings().lease(),
+            folder.closes(),
+            folder.ending().day(),
+            ByteBuffer.wrap(request.id()).getLong());
+    Duration asleep = Collections.min(List.of(duties.untilNext(now), LONGEST_SLEEP));
     if (!folder.isSetUp()) {
       return asleep;
     }
     found.addAll(openNodes());
-    if (nodes.values().stream().anyMatch(HostedNode::isAwaited)) {
-      sleep.demand(now);
-    }
-    // First, so that a request which comes during this review asks for another.
-    isTelling = false;
-    awake = sleep.isAwake(now, awaitsCount());
-    Duration own = sleep.own(now, awaitsCount());
-    isTelling = own.compareTo(WHILE_AWAKE) > 0;
-    if (own.isPositive()) {
-      tellPartners(own);
-    }
+    awake = place.review(duties.hasOne(now, awaitsCount()));
+    Optional<Need> need = place.ownNeed();
+    need.ifPresent(this::tellPartners);
     if (awake && now.isAfter(weighedAt.plus(WEIGH_EVERY))) {
       weighedAt = now;
       overQuota = weigh();
@@ -307,15 +302,19 @@ final class HostedVote implements AutoCloseable {
       } else {
         node.keepRunning(now);
       }
-      node.trouble(now).ifPresent(what -> found.add("its " + entry.getKey() + ": " + what));
+      node.trouble(now, place.isNeededFor(PARTNERS_WAKE))
+          .ifPresent(what -> found.add("its " + entry.getKey() + ": " + what));
     }
     if (awaitsCount() && hasFinalResult()) {
       folder.noteCounted();
       state = folder.state();
       // Others may still need this counter and this replica.
-      demand();
+      place.addDuty();
     }
-    return awake ? WHILE_AWAKE : asleep;
+    if (awake && nodes.values().stream().noneMatch(HostedNode::isStarting)) {
+      place.woken();
+    }
+    return awake || need.isPresent() ? WHILE_AWAKE : asleep;
   }
 
   private boolean isAuthority() {
@@ -328,6 +327,7 @@ final class HostedVote implements AutoCloseable {
 
   /** Gives each node its addresses, and returns why one could not have them. */
   private List<String> openNodes() throws IOException {
+    isSetUp = true;
     List<String> roles = new ArrayList<>();
     if (request.replicas().contains(folder.self)) {
       roles.add("replica");
@@ -338,7 +338,7 @@ final class HostedVote implements AutoCloseable {
     roles.removeAll(nodes.keySet());
     List<String> faults = new ArrayList<>();
     if (!roles.isEmpty()) {
-      VoteNodes parts = new VoteNodes(premises, folder, this::demand, this::reviewSoon);
+      VoteNodes parts = new VoteNodes(premises, folder, place, this::reviewSoon);
       for (String role : roles) {
         try {
           nodes.put(role, role.equals("replica") ? parts.replica() : parts.authority());
@@ -350,8 +350,8 @@ final class HostedVote implements AutoCloseable {
     return faults;
   }
 
-  private void tellPartners(Duration time) {
-    byte[] body = new ByteWriter().u32(time.toMillis()).bytes();
+  private void tellPartners(Need need) {
+    byte[] body = need.encode();
     for (Organisation partner : request.organisations()) {
       if (!partner.equals(folder.self)) {
         var _ =
@@ -434,7 +434,7 @@ final class HostedVote implements AutoCloseable {
       }
       // The counter's folder has lost what it showed, so it counts again.
       folder.forgetCounted();
-      demand();
+      place.addDuty();
     }
     state = folder.state();
   }
@@ -444,6 +444,7 @@ final class HostedVote implements AutoCloseable {
     lock.lock();
     try {
       closed = true;
+      place.leave();
       timer.cancel();
       List.copyOf(nodes.values()).reversed().forEach(HostedNode::close);
     } finally {

@@ -3,6 +3,7 @@ package org.quorate.host;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.base.Futures;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -20,12 +21,15 @@ import org.quorate.net.Unreachable;
  */
 final class NodeNetwork extends ForwardingNetwork {
   private final Map<String, NodePort> ports;
+  private final ScopedValue.Carrier inVote;
   private volatile boolean cut;
 
   /** {@code own} proves the node's key, and is closed with this. The ports are by address. */
-  NodeNetwork(Network own, Map<String, NodePort> ports) {
+  NodeNetwork(Network own, Map<String, NodePort> ports, String vote) {
+
     super(own);
     this.ports = ports;
+    inVote = VoteLog.of(vote);
   }
 
   @Override
@@ -39,14 +43,27 @@ final class NodeNetwork extends ForwardingNetwork {
         request ->
             cut
                 ? NodePort.NOT_RUNNING.now()
-                : handler.handle(request).thenApply(answer -> cut ? NodePort.NOT_RUNNING : answer));
+                : inVote
+                    .call(() -> handler.handle(request))
+                    .thenApply(answer -> cut ? NodePort.NOT_RUNNING : answer));
   }
 
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
-    return cut
-        ? CompletableFuture.failedFuture(new Unreachable("this node has stopped", false))
-        : super.send(to, request, timeout);
+    if (cut) {
+      return CompletableFuture.failedFuture(new Unreachable("this node has stopped", false));
+    }
+    CompletableFuture<Response> sent = super.send(to, request, timeout);
+    CompletableFuture<Response> named = new CompletableFuture<>();
+    Futures.then(
+        sent,
+        (answer, failure) ->
+            inVote.call(
+                () ->
+                    answer != null
+                        ? named.complete(answer)
+                        : named.completeExceptionally(failure)));
+    return Futures.linked(sent, named);
   }
 
   @Override
@@ -62,7 +79,7 @@ final class NodeNetwork extends ForwardingNetwork {
         delay,
         () -> {
           if (!cut) {
-            task.run();
+            inVote.run(task);
           }
         });
   }

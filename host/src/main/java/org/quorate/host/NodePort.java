@@ -29,6 +29,9 @@ final class NodePort implements AutoCloseable {
   static final Response NOT_RUNNING =
       Response.busy(Duration.ofMillis(500), "this vote's node is not running just now");
 
+  private static final Response IN_LINE =
+      Response.busy(Duration.ofSeconds(2), "this vote sleeps, and waits for its turn to wake");
+
   private record Serving(ListenOptions options, Handler handler) {
     /** A request may have been read before the node's own limits were known. */
     CompletableFuture<Response> handle(Request request, boolean isFromNode) {
@@ -44,7 +47,7 @@ final class NodePort implements AutoCloseable {
 
   private final SharedPort.Guest guest;
   private final Set<Pin> nodes;
-  private final Runnable demand;
+  private final Demand demand;
   private final BooleanSupplier canStart;
   private final int port;
 
@@ -62,7 +65,7 @@ final class NodePort implements AutoCloseable {
       SharedPort shared,
       ListenOptions untilItListens,
       Set<Pin> nodes,
-      Runnable demand,
+      Demand demand,
       BooleanSupplier canStart) {
     this.nodes = nodes;
     this.demand = demand;
@@ -84,20 +87,40 @@ final class NodePort implements AutoCloseable {
         request.path().equals(Routes.HEALTH) || request.path().startsWith(Light.PATH);
     // Her commands prove her authority's key.
     boolean isFromOperator =
-        request.path().equals(ClosingState.HOLD) || request.path().equals(ClosingState.CONFIRM);
-    boolean wakes = isFromOperator || (!isFromNode && !isWatching);
-    if (wakes) {
-      demand.run();
+        isFromNode
+            && (request.path().equals(ClosingState.HOLD)
+                || request.path().equals(ClosingState.CONFIRM));
+    if (!isFromOperator && (isFromNode || isWatching)) {
+      return pass(request, isFromNode);
     }
-    if (wakes && !isOpen) {
-      synchronized (this) {
-        if (!isOpen && canStart.getAsBoolean()) {
-          held.add(new Held(request, new CompletableFuture<>()));
-          return held.getLast().answer();
+    CompletableFuture<Boolean> hasTurn = demand.take(request, isFromOperator);
+    return demand.whileAnswering(
+        () ->
+            isOpen
+                ? pass(request, false)
+                : hasTurn.thenCompose(turn -> holdUnlessOpen(request, turn)));
+  }
+
+  private CompletableFuture<Response> holdUnlessOpen(Request request, boolean hasTurn) {
+    synchronized (this) {
+      if (!isOpen && canStart.getAsBoolean()) {
+        if (!hasTurn) {
+          return IN_LINE.now();
         }
+        Held one = new Held(request, new CompletableFuture<>());
+        held.add(one);
+        dropThoseWhoLeft();
+        return one.answer();
       }
     }
-    return pass(request, isFromNode);
+    return pass(request, false);
+  }
+
+  /** Only when the list has doubled, so that a crowd does not pay for it with each request. */
+  private void dropThoseWhoLeft() {
+    if (Integer.bitCount(held.size()) == 1) {
+      held.removeIf(one -> one.request().hold().hasLeft() && one.answer().complete(NOT_RUNNING));
+    }
   }
 
   private CompletableFuture<Response> pass(Request request, boolean isFromNode) {
@@ -123,8 +146,8 @@ final class NodePort implements AutoCloseable {
     };
   }
 
-  synchronized boolean holdsRequests() {
-    return !held.isEmpty();
+  boolean isOpen() {
+    return isOpen;
   }
 
   /** Gives the held requests to the node, and all later ones. */

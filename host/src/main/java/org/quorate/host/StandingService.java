@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.ByteReader;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Require;
 import org.quorate.election.standing.OrganiserCall;
@@ -111,7 +110,12 @@ public final class StandingService implements AutoCloseable {
             settings,
             network,
             new SharedPort(routes, Door.plain(settings.threads(), network::after)),
-            unlessClosed);
+            unlessClosed,
+            new Places(
+                Places.Size.of(settings.threads(), Runtime.getRuntime().maxMemory()),
+                settings.lease(),
+                settings.clock()::millis),
+            this::openMembers);
     report = new HostReport(premises, votes, damaged);
     routes
         .post(OrganiserCall.PATH, this::takeCall)
@@ -167,10 +171,16 @@ public final class StandingService implements AutoCloseable {
     }
   }
 
+  private long openMembers() {
+    return votes.values().stream()
+        .filter(vote -> vote.state() == VoteFolder.State.RUNNING)
+        .mapToLong(vote -> vote.request.sketch().members())
+        .sum();
+  }
+
   private Response wake(Request request) {
     HostedVote vote = votes.get(request.path().substring(HostedVote.WAKE_PATH.length()));
-    Duration time = Duration.ofMillis(ByteReader.whole(request.body(), ByteReader::u32));
-    return vote != null && vote.wakeFor(request.caller().pin(), time)
+    return vote != null && vote.hear(request.caller().pin(), request.body())
         ? Response.ok(new byte[0])
         : Response.text(404, "it has no such vote with this caller");
   }

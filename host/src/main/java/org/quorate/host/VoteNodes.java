@@ -16,6 +16,7 @@ import org.quorate.net.ListenOptions;
 import org.quorate.net.Pin;
 import org.quorate.net.TlsIdentity;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 
@@ -27,19 +28,21 @@ final class VoteNodes {
   private final Premises premises;
   private final VoteFolder folder;
   private final Definition definition;
-  private final Runnable demand;
-  private final Runnable onFailure;
+  private final Manifest manifest;
+  private final Places.Place place;
+  private final Runnable onChange;
   private final int threads;
   private final Set<Pin> replicas;
   private final Set<Pin> all;
 
-  VoteNodes(Premises premises, VoteFolder folder, Runnable demand, Runnable onFailure)
+  VoteNodes(Premises premises, VoteFolder folder, Places.Place place, Runnable onChange)
       throws IOException {
     this.premises = premises;
     this.folder = folder;
-    this.demand = demand;
-    this.onFailure = onFailure;
-    definition = ElectionFolder.readManifest(folder.election).definition();
+    this.place = place;
+    this.onChange = onChange;
+    manifest = ElectionFolder.readManifest(folder.election);
+    definition = manifest.definition();
     Require.that(
         HexFormat.of().formatHex(definition.salt()).equals(folder.id()),
         folder.election + " holds another vote's election.");
@@ -77,7 +80,10 @@ final class VoteNodes {
                         folder.authorityKeys),
                     network,
                     onFatal));
-    String address = definition.authority(keys.numberEvenIfErasedIn(definition)).counter();
+    int number = keys.numberEvenIfErasedIn(definition);
+    String address = definition.authority(number).counter();
+    Demand demand =
+        new Demand(place, new MemberCheck(folder.election, manifest, number)::isMembers);
     node.addPort(premises.port(), publicPort(address, keys.tls()), all, demand);
     return node;
   }
@@ -101,6 +107,7 @@ final class VoteNodes {
                         onFatal),
                     network,
                     folder.replicaKeys));
+    Demand demand = new Demand(place);
     Definition.Worker own = definition.replica(keys.numberIn(definition)).workers().getFirst();
     node.addPort(premises.port(), publicPort(own.address(), keys.tls()), all, demand);
     node.addPort(
@@ -113,10 +120,19 @@ final class VoteNodes {
 
   private HostedNode node(String role, TlsIdentity tls, HostedNode.Starter starter) {
     return new HostedNode(
-        "the " + role + " of vote " + folder.shortId(),
+        role,
+        folder.shortId(),
         () -> premises.network().withOwnKey(tls, threads),
+        this::heapShare,
         starter,
-        onFailure);
+        onChange);
+  }
+
+  /** In proportion to its members, among the votes that are open here. A place's part at least. */
+  private long heapShare() {
+    double part = definition.members() / (double) Math.max(1, premises.openMembers().getAsLong());
+    return (long)
+        (Runtime.getRuntime().maxMemory() * Math.clamp(part, 1.0 / premises.places().count(), 1));
   }
 
   private ListenOptions publicPort(String address, TlsIdentity tls) {

@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.CpuUse;
+import org.quorate.base.HeapShare;
 import org.quorate.base.MachineUse;
 import org.quorate.group.Entropy;
 import org.quorate.net.Metrics;
@@ -32,7 +33,7 @@ final class SessionStock implements AutoCloseable {
     sealer =
         BallotScheme.of(self.manifest()).sealer(self.number(), self.election(), self.secrets());
     int servers = self.listing().servers().size();
-    long heap = Runtime.getRuntime().maxMemory();
+    long heap = HeapShare.bytes();
     rule = StockRule.of(self.parameters(), servers, heap, sealer.kitBytes());
     metrics.gauge("quorate.booth.prepared", "Sessions prepared and unused", sealer::prepared);
     metrics.gauge("quorate.booth.kits", "Kits for escrow slots, prepared and unused", sealer::kits);
