@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.quorate.host.Permission;
 import org.quorate.host.StandingService;
 import org.quorate.host.VoteFolder;
 import org.quorate.host.VoteLog;
+import org.quorate.setup.electionfile.DefinitionSummary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,6 +39,7 @@ import picocli.CommandLine.Parameters;
       HostCommand.Allow.class,
       HostCommand.Forbid.class,
       HostCommand.Run.class,
+      HostCommand.Page.class,
       HostStatusCommand.class,
       HostCommand.Agree.class,
       HostCommand.Decline.class,
@@ -132,25 +135,25 @@ final class HostCommand {
         names = "--most-members",
         paramLabel = "N",
         description = "In one vote, with its spare codes. Default: 100000.")
-    private int mostMembers = 100_000;
+    private int mostMembers = Permission.MOST_MEMBERS;
 
     @Option(
         names = "--most-votes",
         paramLabel = "N",
         description = "Of hers at once, each until it is erased or dropped. Default: 50.")
-    private int mostVotes = 50;
+    private int mostVotes = Permission.MOST_VOTES;
 
     @Option(
         names = "--most-days",
         paramLabel = "N",
         description = "From a request to its day of erasing. Default: 180.")
-    private int mostDays = 180;
+    private int mostDays = Permission.MOST_DAYS;
 
     @Option(
         names = "--most-disk",
         paramLabel = "MB",
         description = "What one vote may take, past which its nodes stop. Default: 10000.")
-    private int mostDisk = 10_000;
+    private int mostDisk = Permission.MOST_DISK_MB;
 
     @Override
     public Integer call() throws IOException {
@@ -159,7 +162,7 @@ final class HostCommand {
           new Permission(
               Organiser.parse(line), mostMembers, mostVotes, mostDays, mostDisk, rule(host.self()));
       host.allow(permission);
-      System.out.println(HostStatusCommand.describe(permission));
+      System.out.println(permission.describe());
       return 0;
     }
 
@@ -210,6 +213,12 @@ final class HostCommand {
     private @Nullable String listen;
 
     @Option(
+        names = "--page",
+        paramLabel = "HOST:PORT",
+        description = "Serve your own page at this loopback address. Default: any free port.")
+    private String page = "127.0.0.1:0";
+
+    @Option(
         names = "--awake-seconds",
         paramLabel = "N",
         description = "How long a request keeps its vote's nodes running. Default: 600.")
@@ -229,7 +238,31 @@ final class HostCommand {
       HostFolder host = folder.open();
       System.setErr(new VoteLog(System.err));
       Group.warmUpInBackground();
-      return ServerOptions.runUntilStopped(() -> StandingService.start(host, settings));
+      return ServerOptions.runUntilStopped(() -> start(host, settings, page));
+    }
+
+    static StandingService start(HostFolder host, StandingService.Settings settings, String page)
+        throws IOException {
+      return StandingService.start(host, settings)
+          .withPage(page, request -> DefinitionSummary.of(request, settings.clock().instant()));
+    }
+  }
+
+  @Command(
+      name = "page",
+      description = "Print the link to your page, where you decide on votes and set rules.",
+      footer = "%nWhoever has the link acts as you. It changes when the service restarts.")
+  static final class Page implements Callable<Integer> {
+    @Mixin private Folder folder;
+
+    @Override
+    public Integer call() throws IOException {
+      URI link = folder.open().pageLink();
+      System.out.println(link);
+      System.out.printf(
+          "From another machine, first run: ssh -N -L %2$d:%1$s:%2$d THIS_MACHINE%n",
+          link.getHost(), link.getPort());
+      return 0;
     }
   }
 

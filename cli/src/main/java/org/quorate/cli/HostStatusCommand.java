@@ -3,9 +3,7 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
@@ -14,7 +12,6 @@ import org.quorate.election.SafeText;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.VoteRequest;
 import org.quorate.host.HostFolder;
-import org.quorate.host.Permission;
 import org.quorate.host.VoteFolder;
 import org.quorate.net.Health;
 import org.quorate.net.HttpNetwork;
@@ -49,7 +46,7 @@ final class HostStatusCommand implements Callable<Integer> {
     }
     System.out.println(host.self().line());
     boolean isWell = answers(host.self());
-    host.permissions().forEach(permission -> System.out.println(describe(permission)));
+    host.permissions().forEach(permission -> System.out.println(permission.describe()));
     for (VoteFolder vote : host.votes()) {
       isWell &= show(vote);
     }
@@ -102,30 +99,8 @@ final class HostStatusCommand implements Callable<Integer> {
     return troubles.isEmpty();
   }
 
-  static String describe(Permission permission) {
-    return "%s may ask for %d votes at once, each of up to %s members, %d days and %s MB. %s"
-        .formatted(
-            permission.organiser().name(),
-            permission.mostVotes(),
-            DisplayText.count(permission.mostMembers()),
-            permission.mostDays(),
-            DisplayText.count(permission.mostDiskMb()),
-            permission
-                .rule()
-                .map(
-                    rule ->
-                        "You agree in advance if the threshold is %d or more, and the others are among %s."
-                            .formatted(
-                                rule.leastThreshold(),
-                                DisplayText.quoted(
-                                    rule.partners().stream().map(Organisation::name).toList())))
-                .orElse("Each waits for you."));
-  }
-
   /** All that an operator agrees to. A name proves nothing, so it says which lines she knows. */
   static String describe(HostFolder host, VoteRequest request) throws IOException {
-    Set<Organisation> known = new HashSet<>(Set.of(host.self()));
-    host.permissions().forEach(one -> one.rule().ifPresent(rule -> known.addAll(rule.partners())));
     StringBuilder text =
         new StringBuilder(
             "%s asks for this vote. Its secrets are to be erased on %s.%n%n%s%n"
@@ -133,8 +108,7 @@ final class HostStatusCommand implements Callable<Integer> {
                     request.organiser().name(),
                     DisplayText.time(request.erases(), request.sketch().zone()),
                     DefinitionSummary.of(request, Instant.now())));
-    List<Organisation> unknown =
-        request.organisations().stream().filter(one -> !known.contains(one)).toList();
+    List<Organisation> unknown = host.unknownIn(request);
     if (!unknown.isEmpty()) {
       text.append(
           "\nNo rule of yours lists these lines. Anyone can make one with any name, so compare each with that organisation:\n");

@@ -97,7 +97,8 @@ final class Federation {
               null,
               TcpFilters.NONE,
               operatorPorts.get(name));
-      running.put(name, StandingService.start(HostFolder.open(dir.resolve(name)), settings));
+      running.put(
+          name, HostCommand.Run.start(HostFolder.open(dir.resolve(name)), settings, "127.0.0.1:0"));
     }
   }
 

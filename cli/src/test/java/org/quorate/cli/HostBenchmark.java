@@ -271,6 +271,7 @@ final class HostBenchmark {
                   "host",
                   "run",
                   "--data=" + folder(i),
+                  "--page=127.0.0.1:" + (firstPort + size + i),
                   "--awake-seconds=" + awakeSeconds)
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(i + ".log").toFile()));

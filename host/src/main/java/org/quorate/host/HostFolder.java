@@ -3,6 +3,7 @@ package org.quorate.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.quorate.election.KeyFile;
 import org.quorate.election.SmallFile;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.Organiser;
+import org.quorate.election.standing.VoteRequest;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
 import org.quorate.net.HttpNetwork;
@@ -34,6 +36,7 @@ import org.quorate.net.TlsIdentity;
  */
 public final class HostFolder {
   private static final String KEYS = "host.key";
+  private static final String PAGE = "page";
   private static final String KIND = "host-keys";
   private static final int MAX_PERMISSION_BYTES = 1 << 20;
   private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
@@ -126,6 +129,25 @@ public final class HostFolder {
 
   private Path fileOf(VerifyingKey organiser) {
     return dir.resolve("organisers").resolve(HexFormat.of().formatHex(organiser.encode()));
+  }
+
+  /** Those of the request's organisations that no rule here lists. A name alone proves nothing. */
+  public List<Organisation> unknownIn(VoteRequest request) throws IOException {
+    List<Organisation> unknown = new ArrayList<>(request.organisations());
+    unknown.remove(self);
+    permissions().forEach(one -> one.rule().ifPresent(rule -> unknown.removeAll(rule.partners())));
+    return unknown;
+  }
+
+  void notePageLink(URI link) throws IOException {
+    PendingFile.replaceSecret(dir.resolve(PAGE), link.toString().getBytes(UTF_8));
+  }
+
+  /** The operator's page at the service's latest start. Whoever has this acts as she does. */
+  public URI pageLink() throws IOException {
+    Require.that(
+        Files.exists(dir.resolve(PAGE)), "start the service first, with `quorate host run`.");
+    return URI.create(Files.readString(dir.resolve(PAGE)));
   }
 
   VoteFolder vote(String id) {

@@ -205,8 +205,9 @@ final class HostedNode implements AutoCloseable {
     ports.values().forEach(NodePort::shut);
   }
 
-  boolean isStarting() {
-    return run != null && !ports.values().stream().allMatch(NodePort::isOpen);
+  /** Whether it runs, and would not serve a member now. */
+  boolean isUnready() {
+    return ask(Routes.HEALTH).filter(health -> health.status() != 200).isPresent();
   }
 
   /** The answer at its public port, if it runs. */

@@ -200,7 +200,7 @@ final class HostedVote implements AutoCloseable {
     return true;
   }
 
-  private void reviewSoon() {
+  void reviewSoon() {
     if (reviewIsDue.compareAndSet(false, true)) {
       premises.work().execute(this::review);
     }
@@ -243,7 +243,7 @@ final class HostedVote implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       found.add(Objects.toString(e.getMessage(), e.toString()));
       nodes.values().forEach(HostedNode::refuse);
-      place.woken();
+      place.report(false);
       next = AFTER_A_FAULT;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -311,8 +311,8 @@ final class HostedVote implements AutoCloseable {
       // Others may still need this counter and this replica.
       place.addDuty();
     }
-    if (awake && nodes.values().stream().noneMatch(HostedNode::isStarting)) {
-      place.woken();
+    if (awake) {
+      place.report(nodes.values().stream().anyMatch(HostedNode::isUnready));
     }
     return awake || need.isPresent() ? WHILE_AWAKE : asleep;
   }

@@ -146,10 +146,6 @@ final class NodePort implements AutoCloseable {
     };
   }
 
-  boolean isOpen() {
-    return isOpen;
-  }
-
   /** Gives the held requests to the node, and all later ones. */
   void open() {
     release(true);

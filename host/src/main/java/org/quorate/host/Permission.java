@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
+import org.quorate.election.DisplayText;
 import org.quorate.election.NewThreshold;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.Organiser;
@@ -35,6 +36,11 @@ public record Permission(
     int mostDays,
     int mostDiskMb,
     Optional<Rule> rule) {
+  public static final int MOST_MEMBERS = 100_000;
+  public static final int MOST_VOTES = 50;
+  public static final int MOST_DAYS = 180;
+  public static final int MOST_DISK_MB = 10_000;
+
   private static final int VERSION = 1;
   private static final int MAX_PARTNERS = 1024;
 
@@ -89,6 +95,24 @@ public record Permission(
     Require.that(
         mostMembers > 0 && mostVotes > 0 && mostDays > 0 && mostDiskMb > 0,
         "each limit must be 1 or more.");
+  }
+
+  public String describe() {
+    return "%s may ask for %d votes at once, each of up to %s members, %d days and %s MB. %s"
+        .formatted(
+            organiser.name(),
+            mostVotes,
+            DisplayText.count(mostMembers),
+            mostDays,
+            DisplayText.count(mostDiskMb),
+            rule.map(
+                    it ->
+                        "You agree in advance if the threshold is %d or more, and the others are among %s."
+                            .formatted(
+                                it.leastThreshold(),
+                                DisplayText.quoted(
+                                    it.partners().stream().map(Organisation::name).toList())))
+                .orElse("Each waits for you."));
   }
 
   /** {@code others} is how many of this organiser's votes count already. */

@@ -35,7 +35,10 @@ final class Places {
   private static final long PATIENCE = 30_000;
 
   /** A vote that takes longer to wake holds up no other. */
-  private static final long LONGEST_WAKING = 20_000;
+  private static final long LONGEST_WAKING = 30_000;
+
+  /** Once members have waited so long for their vote to start, the host is short of CPU. */
+  private static final long SHORT_AFTER = 3_000;
 
   /** A partner's word outlasts her need by this, so that the next comes in time. */
   private static final int TOLD_SLACK = 2_000;
@@ -164,12 +167,16 @@ final class Places {
       }
     }
 
-    /** Its nodes are ready, or will not be for now. */
-    void woken() {
+    /**
+     * Says whether a node that runs is not ready. A vote that falls back soon after waking takes
+     * its turn again, so that a host which has woken too many finishes with those first.
+     */
+    void report(boolean isUnready) {
       synchronized (Places.this) {
-        if (phase == Phase.WAKING) {
-          renew(clock.getAsLong());
-          phase = Phase.AWAKE;
+        if (phase != Phase.ASLEEP) {
+          long now = clock.getAsLong();
+          renew(now);
+          phase = isUnready && now - wakingSince <= LONGEST_WAKING ? Phase.WAKING : Phase.AWAKE;
           plan();
         }
       }
@@ -353,6 +360,13 @@ final class Places {
 
   private void putToSleep(List<Place> active, long now) {
     long over = active.stream().filter(Place::takesRoom).count() - size.places();
+    boolean isShort =
+        active.stream()
+            .anyMatch(
+                it ->
+                    it.phase == Phase.ASLEEP
+                        && it.has(Reason.MEMBERS)
+                        && now - it.since > SHORT_AFTER);
     List<Place> spare =
         active.stream()
             .filter(place -> place.phase != Phase.ASLEEP && place.reason().isEmpty())
@@ -362,7 +376,7 @@ final class Places {
                     .thenComparingLong(place -> place.askedAt))
             .toList();
     for (Place place : spare) {
-      if (over > 0 || now - place.askedAt >= lease) {
+      if (over > 0 || isShort || now - place.askedAt >= lease) {
         place.enter(Phase.ASLEEP);
         over--;
       }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Require;
@@ -90,6 +92,7 @@ public final class StandingService implements AutoCloseable {
   private final Premises premises;
   private final HostReport report;
   private @Nullable OperatorPort operatorPort;
+  private @Nullable OperatorPage page;
   private volatile boolean closed;
 
   private StandingService(HostFolder folder, Settings settings) throws IOException {
@@ -133,6 +136,30 @@ public final class StandingService implements AutoCloseable {
       host.close();
       throw e;
     }
+  }
+
+  /** Serves the {@link OperatorPage} too. If it cannot, the service is closed. */
+  public StandingService withPage(String address, Function<VoteRequest, String> summary)
+      throws IOException {
+    try {
+      page = new OperatorPage(this, address, summary);
+      return this;
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  HostFolder folder() {
+    return premises.folder();
+  }
+
+  Instant now() {
+    return premises.now();
+  }
+
+  Optional<HostedVote> live(VoteFolder vote) {
+    return Optional.ofNullable(votes.get(vote.id()));
   }
 
   private void open() throws IOException {
@@ -260,6 +287,9 @@ public final class StandingService implements AutoCloseable {
   public void close() throws IOException {
     synchronized (this) {
       closed = true;
+    }
+    if (page != null) {
+      page.close();
     }
     votes.values().forEach(vote -> premises.work().execute(vote::close));
     work.close();

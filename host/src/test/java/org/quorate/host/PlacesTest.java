@@ -70,7 +70,7 @@ class PlacesTest {
       for (int vote = 0; vote < VOTES; vote++) {
         for (int host = 0; host < HOSTS && isReady(vote); host++) {
           everReady.add(vote);
-          at(host, vote).woken();
+          at(host, vote).report(false);
         }
       }
     }
@@ -164,8 +164,9 @@ class PlacesTest {
     assertTrue(mostRunning <= 4, "" + mostRunning);
     pass(VOTES / 2);
     assertEquals(VOTES, everReady.size());
+    assertTrue(mostRunning <= 2 * PLACES + 2, "" + mostRunning);
     pass(10);
-    assertEquals(PLACES, running(0));
+    assertTrue(running(0) <= PLACES);
   }
 
   @Test

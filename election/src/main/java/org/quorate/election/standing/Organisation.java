@@ -72,8 +72,13 @@ public record Organisation(
 
   /** A file with one on each line. */
   public static List<Organisation> readAll(Path file) throws IOException {
+    return parseAll(file.toString(), SmallFile.readText(file, 1 << 20));
+  }
+
+  /** The same from a text, which a refusal calls {@code source}. */
+  public static List<Organisation> parseAll(String source, String text) {
     List<Organisation> listed = new ArrayList<>();
-    List<String> lines = SmallFile.readText(file, 1 << 20).lines().toList();
+    List<String> lines = text.lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       try {
         if (!lines.get(i).isBlank()) {
@@ -81,7 +86,7 @@ public record Organisation(
         }
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
-            "%s, line %d: %s".formatted(file, i + 1, e.getMessage()), e);
+            "%s, line %d: %s".formatted(source, i + 1, e.getMessage()), e);
       }
     }
     return listed.stream().distinct().toList();
