@@ -71,7 +71,7 @@ final class HostBenchmark {
   /** In seconds, so that votes fall asleep while more are added. */
   private static final int BRIEF_LEASE = 6;
 
-  private static final int SET_UPS_AT_ONCE = 8;
+  private static final int SET_UPS_AT_ONCE = 4;
   private static final int WARM_SECONDS = 20;
   private static final int BUSY_SECONDS = 20;
 
@@ -111,7 +111,9 @@ final class HostBenchmark {
     key = OrganiserKey.read(dir.resolve("key"));
     try (Stream<Path> all = Files.list(dir)) {
       for (Path one : all.filter(it -> it.toString().contains("/small-")).sorted().toList()) {
-        votes.add(Vote.in(one));
+        if (Files.exists(one.resolve("used"))) {
+          votes.add(Vote.in(one));
+        }
       }
     }
   }

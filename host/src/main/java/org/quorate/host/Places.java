@@ -40,6 +40,9 @@ final class Places {
   /** Once members have waited so long for their vote to start, the host is short of CPU. */
   private static final long SHORT_AFTER = 3_000;
 
+  /** A vote that wakes so soon shows that there is room for one more at a time. */
+  private static final long QUICK = 2_000;
+
   /** A partner's word outlasts her need by this, so that the next comes in time. */
   private static final int TOLD_SLACK = 2_000;
 
@@ -55,17 +58,17 @@ final class Places {
    * A host's room.
    *
    * @param places how many votes run, unless more are needed
-   * @param atOnce how many wake together
+   * @param atOnce the most that wake together
    */
   record Size(int places, int atOnce) {
     private static final int LEAST_PLACES = 8;
-    private static final int PLACES_PER_CORE = 4;
+    private static final int PLACES_PER_CORE = 2;
     private static final long HEAP_OF_A_PLACE = 32 << 20;
 
     /** Idle votes in every place take about a fifth of the cores. */
     static Size of(int cores, long heap) {
       long fitting = Math.min((long) PLACES_PER_CORE * cores, heap / HEAP_OF_A_PLACE);
-      return new Size((int) Math.max(LEAST_PLACES, fitting), 2 * cores);
+      return new Size((int) Math.max(LEAST_PLACES, fitting), cores);
     }
   }
 
@@ -176,6 +179,12 @@ final class Places {
         if (phase != Phase.ASLEEP) {
           long now = clock.getAsLong();
           renew(now);
+          if (phase == Phase.WAKING && !isUnready) {
+            atOnce =
+                now - wakingSince <= QUICK
+                    ? Math.min(size.atOnce(), atOnce + 1)
+                    : Math.ceilDiv(atOnce, 2);
+          }
           phase = isUnready && now - wakingSince <= LONGEST_WAKING ? Phase.WAKING : Phase.AWAKE;
           plan();
         }
@@ -300,6 +309,9 @@ final class Places {
   private final LongSupplier clock;
   private final List<Place> all = new ArrayList<>();
 
+  /** Cores say little of a process that is still compiling, so it starts at one and finds out. */
+  private int atOnce = 1;
+
   /** {@code clock} gives milliseconds since 1970. */
   Places(Size size, Duration lease, LongSupplier clock) {
     this.size = size;
@@ -331,7 +343,7 @@ final class Places {
     active.stream()
         .filter(place -> place.phase != Phase.AWAKE && place.reason().isPresent())
         .sorted(WAKING_ORDER)
-        .limit(size.atOnce())
+        .limit(atOnce)
         .filter(place -> place.phase == Phase.ASLEEP)
         .forEach(
             place -> {

@@ -162,7 +162,7 @@ class PlacesTest {
     }
     pass(1);
     assertTrue(mostRunning <= 4, "" + mostRunning);
-    pass(VOTES / 2);
+    pass(VOTES / 2 + 1);
     assertEquals(VOTES, everReady.size());
     assertTrue(mostRunning <= 2 * PLACES + 2, "" + mostRunning);
     pass(10);
