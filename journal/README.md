@@ -59,6 +59,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [sealing-at-review](sealing-at-review.md) | Why Cast is one request, and how a late post is told so |
 | [her-budget](her-budget.md) | Why her connections come from a purse, how she leaves a slow sealer, and which lies must cost her time |
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
+| [desk-for-many-votes](desk-for-many-votes.md) | One sign-in and one site port for all of an organiser's votes, resting, and a trial in a browser |
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
 | [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |

@@ -118,10 +118,10 @@ A folder that does not open is reported, and the others start. A halt or a fork 
 |---|---|
 | 1 | **Many votes awake at once.** An awake node keeps all its timers, pings and threads, and every wake makes its own handshakes. Nothing limits how many votes wake together, and a stranger can wake them all. Ten cold hosts on four busy cores gave no receipt in five minutes when ten votes woke at once. Wake votes in turn, slow a quiet node's timers, and share the pools |
 | 2 | **The targets with ten organisations on a quiet machine,** and one busy election beside the others, which is not measured at all. `HostBenchmark` does the first |
-| 3 | **A desk for many votes,** which also serves their sites, and "Hold a run-off". A desk's own polling keeps its vote awake |
+| 3 | At [the desk for many votes](desk-for-many-votes.md): "Send my code again" and the portal, staff who see only their own co-operative's votes, a backup with no shell, and sites that outlast the desk |
 | 4 | **The operator's page,** and approving a later close there. `OrganiserCall.Step` is where an organiser's signed request to extend belongs |
 | 5 | Withdrawing a request. One that is replaced or declined elsewhere counts against `--most-votes` until its day of erasing. Deleting old records, and erasing by hand when there is no result |
 | 6 | A drill with real kills, whose record of clients' requests across several votes is checked. `InterruptedSetUpTest` only takes files away, and the other tests stop hosts in order. No test gives one vote another's ticket, mask or amendment, or has a crowd, a halt or a fork beside a healthy vote |
 | 7 | Each node sizes its sessions and its peers' buffers for the whole heap, so several busy votes can fill it. A node's log lines do not name its vote, and its own metrics are not served |
-| 8 | `quorate demo --serve`, a trial from the installed package, two registrars, a change of address, and guides that begin with this way. The unit for systemd has not been run |
+| 8 | A trial from the installed package, two registrars, and a change of address. The host's unit for systemd has not been run, and the desk has none |
 | 9 | An attempt to break this design by someone who did not write it |

@@ -345,7 +345,9 @@ final class PreparationPages {
 
   private String summary() throws IOException {
     if (!folder.codesAreOut()) {
-      return DefinitionSummary.of(folder.electionFile, clock.instant());
+      // A hosted vote has no id until it is asked for, so its addresses have zeros in that place.
+      return DefinitionSummary.of(folder.electionFile, clock.instant())
+          .replaceAll("/v1/0{32}[ar]| \\S+/v1/0{32}p", "");
     }
     Definition signed = folder.manifest().orElseThrow().definition();
     return DefinitionSummary.of(signed, deadline().orElse(signed.closes()), clock.instant());

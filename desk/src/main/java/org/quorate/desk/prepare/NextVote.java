@@ -1,8 +1,6 @@
 package org.quorate.desk.prepare;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.base.Require;
+import org.quorate.base.SecretDraft;
 import org.quorate.election.standing.Organisation;
 import org.quorate.memberlist.Banding;
 import org.quorate.memberlist.Csv;
@@ -164,8 +163,9 @@ public final class NextVote {
                     headings.add("language");
                   }
                   int[] rows = {0};
-                  try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(list))) {
-                    Csv csv = new Csv(out, Csv.Reader.PROGRAM, headings.toArray(String[]::new));
+                  try (SecretDraft file = SecretDraft.open(list)) {
+                    Csv csv =
+                        new Csv(file.stream(), Csv.Reader.PROGRAM, headings.toArray(String[]::new));
                     members.forEachMember(
                         one -> {
                           if (one.hasCode() && takes.test(one.index())) {
@@ -182,6 +182,7 @@ public final class NextVote {
                           }
                         });
                     csv.flush();
+                    file.commit();
                   }
                   return rows[0];
                 });

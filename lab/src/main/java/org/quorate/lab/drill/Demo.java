@@ -1,5 +1,7 @@
 package org.quorate.lab.drill;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -120,7 +122,7 @@ public final class Demo {
     try {
       serve(folder, true, port, out, progress);
     } catch (IOException e) {
-      progress.println("The demo's files are deleted. To keep them, add --out DIR.");
+      progress.println("The demo's files are deleted. To keep its log, add --out DIR.");
       throw e;
     } finally {
       Folders.delete(folder);
@@ -131,22 +133,33 @@ public final class Demo {
       Path folder, boolean temporary, int port, PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
     progress.println("Starting five organisations and a desk");
+    PrintStream terminal = System.err;
     try (OutputFolder _ = OutputFolder.claim(folder);
-        DemoFederation all = new DemoFederation(folder, out)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> clearUp(all, temporary, folder)));
+        PrintStream log =
+            new PrintStream(
+                Files.createDirectories(folder.resolve("logs")).resolve("demo.log").toFile(),
+                UTF_8);
+        DemoFederation all = new DemoFederation(folder.resolve("cluster"), out)) {
+      // The nodes run in this process, and their lines would bury the links.
+      System.setErr(log);
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> clearUp(all, temporary, folder, progress)));
       all.start(port, QUESTIONS.subList(0, 3));
       Thread.sleep(Duration.ofDays(365));
+    } finally {
+      System.setErr(terminal);
     }
   }
 
-  private static void clearUp(DemoFederation all, boolean delete, Path folder) {
+  private static void clearUp(
+      DemoFederation all, boolean delete, Path folder, PrintStream progress) {
     try {
       all.close();
       if (delete) {
         Folders.delete(folder);
       }
     } catch (IOException e) {
-      System.err.println("could not clear up " + folder + ": " + e.getMessage());
+      progress.println("could not clear up " + folder + ": " + e.getMessage());
     }
   }
 }

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -46,6 +47,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.TcpFilters;
 import org.quorate.protocol.definition.ListColumns;
+import org.quorate.setup.electionfile.DefinitionSummary;
 
 /**
  * A standing service in one process: five organisations, the organiser's desk, and a first vote.
@@ -107,6 +109,11 @@ final class DemoFederation implements Closeable {
     out.printf(
         "%nThe desk: %s%nSign in as organiser, with the password %s%n", desk.address(), password);
     out.println("Its mails go nowhere. Their links are printed here.");
+    out.println();
+    for (HostFolder host : hosts) {
+      out.println(host.self().name() + "'s operator: " + host.pageLink());
+    }
+    out.println("A new vote waits until Centre's operator agrees. The others have standing rules.");
     out.println("Press Ctrl-C to stop.");
     out.flush();
   }
@@ -134,7 +141,10 @@ final class DemoFederation implements Closeable {
               null,
               TcpFilters.NONE,
               null);
-      opened.push(StandingService.start(host, settings)::close);
+      opened.push(
+          StandingService.start(host, settings)
+                  .withPage("127.0.0.1:0", request -> DefinitionSummary.of(request, Instant.now()))
+              ::close);
     }
     return hosts;
   }
