@@ -42,8 +42,14 @@ public final class Rounds<J, M> {
   /** The least time between rounds that are not full. A lone request does not wait for it. */
   private static final int GATHER = 4;
 
-  /** The same for members who are not waiting yet, whose work can be done in full batches. */
-  private static final int GATHER_AHEAD = 40;
+  /** The same for the masks of members who are not waiting yet. Their sealer times those. */
+  private static final int GATHER_MASKS = 40;
+
+  /**
+   * And for their own requests. Each such round sends every authority a frame, which costs more
+   * than several masks. It is under the gap between probes, so those frames are the probes too.
+   */
+  private static final int GATHER_AHEAD = 80;
 
   /** What a lane holds, in rounds. */
   private static final int ROUNDS_HELD = 128;
@@ -152,6 +158,7 @@ public final class Rounds<J, M> {
   private final List<Source<?>> sources = new ArrayList<>();
   private final Source<J> suspects;
   private long nextRound = Long.MIN_VALUE;
+  private long nextMasks = Long.MIN_VALUE;
   private long nextAhead = Long.MIN_VALUE;
 
   /** The index of the authority whose mask comes next. */
@@ -200,9 +207,18 @@ public final class Rounds<J, M> {
         return Long.MIN_VALUE;
       }
       due = source.urgent.isEmpty() ? due : Math.min(due, nextRound);
-      due = source.ahead.isEmpty() ? due : Math.min(due, nextAhead);
     }
-    return due;
+    due = hasAhead(authorities) ? Math.min(due, nextMasks) : due;
+    return hasAhead(lanes) ? Math.min(due, nextAhead) : due;
+  }
+
+  private static boolean hasAhead(List<? extends Source<?>> some) {
+    for (Source<?> source : some) {
+      if (!source.ahead.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The next round. The caller lets up to {@link #opens} members in after its requests. */
@@ -210,13 +226,12 @@ public final class Rounds<J, M> {
     Round<J, M> round = new Round<>();
     boolean gathered = now >= nextAhead;
     nextRound = now + GATHER;
-    if (gathered && sources.stream().anyMatch(source -> !source.ahead.isEmpty())) {
-      nextAhead = now + GATHER_AHEAD;
-    }
+    nextAhead = gathered && hasAhead(lanes) ? now + GATHER_AHEAD : nextAhead;
     for (Source<J> lane : lanes) {
       lane.move(lane.share, gathered || lane.hasWholeShare(), round.requests);
     }
-    round.withAhead = gathered || authorities.stream().anyMatch(Source::hasWholeShare);
+    round.withAhead = now >= nextMasks || authorities.stream().anyMatch(Source::hasWholeShare);
+    nextMasks = now >= nextMasks && hasAhead(authorities) ? now + GATHER_MASKS : nextMasks;
     for (Source<M> authority : authorities) {
       int owed = Math.min(SHARE, authority.waiting(round.withAhead));
       round.turnsLeft = Math.max(round.turnsLeft, owed * authorities.size());
@@ -228,7 +243,7 @@ public final class Rounds<J, M> {
   /** The masks that this round issues next. With none, it is over. */
   public List<M> nextPass(Round<J, M> round, long now) {
     List<M> pass = new ArrayList<>();
-    boolean withAhead = round.withAhead || now >= nextAhead;
+    boolean withAhead = round.withAhead || now >= nextMasks;
     for (; pass.size() < PASS && round.turnsLeft > 0; round.turnsLeft--) {
       authorities.get(turn).move(1, withAhead, pass);
       turn = (turn + 1) % authorities.size();

@@ -48,12 +48,12 @@ final class RoundsTest {
     assertTrue(rounds.add(Lane.AHEAD, "first", 0));
     assertEquals(List.of("first"), wholeRound(100));
     assertTrue(rounds.add(Lane.AHEAD, "second", 0));
-    assertEquals(List.of(), wholeRound(139));
-    assertEquals(List.of("second"), wholeRound(140));
+    assertEquals(List.of(), wholeRound(179));
+    assertEquals(List.of("second"), wholeRound(180));
   }
 
   @Test
-  void theirFramesGatherWithThemAndDelayNobodyWhoWaits() {
+  void theirFramesGatherTooAndDelayNobodyWhoWaits() {
     assertTrue(addFrame(1, "first", 1, true));
     assertEquals(List.of("first"), wholeRound(100));
     assertTrue(addFrame(1, "reading", 1, true));
