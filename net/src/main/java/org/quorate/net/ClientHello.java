@@ -86,7 +86,10 @@ final class ClientHello extends AbstractSniHandler<Boolean> {
         Boolean.TRUE.equals(outcome.getNow()) ? connection.accept(name, context.alloc()) : null;
     if (tls != null) {
       tls.setHandshakeTimeoutMillis(0);
-      context.pipeline().addFirst(new FirstFlush(connection, tls)).replace(this, null, tls);
+      context
+          .pipeline()
+          .addFirst(QuietClose.INSTANCE, new FirstFlush(connection, tls))
+          .replace(this, null, tls);
     } else {
       EventLoops.cut(channel);
     }

@@ -17,6 +17,11 @@ final class FlushIfWritten extends ChannelOutboundHandlerAdapter {
     var _ = context.write(bytes, promise);
   }
 
+  /** What has been written so far goes out with the next write. */
+  void defer() {
+    written = false;
+  }
+
   @Override
   public void flush(ChannelHandlerContext context) {
     if (written) {

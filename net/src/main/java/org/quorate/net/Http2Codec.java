@@ -41,6 +41,8 @@ final class Http2Codec extends Http2ConnectionHandler {
   /** When any bytes last came. */
   long heardAt = System.nanoTime();
 
+  final FlushIfWritten flushes = new FlushIfWritten();
+
   private Remainder remainder = new Remainder(_ -> {});
 
   private Http2Codec(
@@ -118,7 +120,7 @@ final class Http2Codec extends Http2ConnectionHandler {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) throws Exception {
-    context.pipeline().addBefore(context.name(), "flush", new FlushIfWritten());
+    context.pipeline().addBefore(context.name(), "flush", flushes);
     super.handlerAdded(context);
     connection()
         .local()
