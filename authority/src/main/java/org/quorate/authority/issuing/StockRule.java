@@ -5,10 +5,10 @@ import org.quorate.protocol.masking.Sealer;
 
 /**
  * When a server prepares sessions. An idle server stocks its share of the members who have yet to
- * vote, and a reserve for other servers' failures. One with spare CPU replaces what is taken from
- * the reserve, and a busy one lives on it. An idle server with all its sessions stocks kits for the
- * reserve, which pay only when an authority is absent. It has no clock or thread. Times are in
- * milliseconds.
+ * vote, and a reserve for other servers' failures. One with ample CPU builds up the reserve, one
+ * with spare CPU replaces what is taken from it, and a busy one lives on it. An idle server with
+ * all its sessions stocks kits for the reserve, which pay only when an authority is absent. It has
+ * no clock or thread. Times are in milliseconds.
  */
 final class StockRule {
   /** Sessions prepared together: a few milliseconds of work. */
@@ -25,6 +25,9 @@ final class StockRule {
 
   /** Above this share of the cores in use, members begin to wait for CPU. */
   private static final double BUSY = 0.8;
+
+  /** Under this share, the stock's thread delays nobody. */
+  private static final double AMPLE = 0.7;
 
   /** Sessions may fill one part in this many of the heap, and kits another. */
   private static final int HEAP_PARTS = 8;
@@ -93,6 +96,9 @@ final class StockRule {
     depth = Math.max(depth, Math.min(prepared, reserve));
     if (prepared + BULK <= (spare ? depth : LEAST)) {
       return Duty.REPLACE;
+    }
+    if (cpuShare < AMPLE && prepared + BULK <= Math.min(fit, reserve)) {
+      return Duty.DEEPEN;
     }
     if (!spare || !idle) {
       return Duty.REST;

@@ -37,12 +37,19 @@ class StockRuleTest {
 
   @Test
   void itDeepensWhenIdleIsSpentWhenBusyAndIsReplacedWithSpareCpu() {
-    assertEquals(StockRule.LEAST, play(5, 160, 0.3));
+    assertEquals(StockRule.LEAST, play(5, 160, 0.75));
     assertEquals(MOST, play(5, 0, 0.3));
     assertEquals(MOST, play(5, 160, 0.3));
     assertEquals(MOST - 5 * 160, play(5, 160, 0.9));
     assertEquals(StockRule.LEAST, play(50, 160, 0.9));
     assertEquals(MOST, play(1, 160, 0.3));
+  }
+
+  @Test
+  void aServerThatWasNeverIdleStillBuildsItsReserve() {
+    rule = new StockRule(MOST, 1600, Long.MAX_VALUE, 0);
+    assertEquals(MOST, play(5, 160, 0.6));
+    assertEquals(MOST, play(5, 160, 0.75));
   }
 
   @Test
