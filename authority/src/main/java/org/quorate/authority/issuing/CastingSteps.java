@@ -124,7 +124,7 @@ final class CastingSteps implements AutoCloseable {
       advance(ready.getOrDefault(Step.RESPOND, List.of()), sealer::respond, this::sealed);
       advance(ready.getOrDefault(Step.TEST, List.of()), sealer::test, reply -> reply);
       advance(ready.getOrDefault(Step.COMMIT, List.of()), sealer::commit, CommitReply::encode);
-      ready.getOrDefault(Step.OPEN, List.of()).forEach(this::enter);
+      door.enter(ready.getOrDefault(Step.OPEN, List.of()).stream().map(this::entrant).toList());
     } catch (RuntimeException e) {
       // As when a damaged roll awaits repair. The frames need no roll.
       signed.forEach(request -> request.waiting().reply.completeExceptionally(e));
@@ -178,9 +178,9 @@ final class CastingSteps implements AutoCloseable {
     }
   }
 
-  private void enter(Ready ready) {
+  private Entrant entrant(Ready ready) {
     OpenRequest open = OpenRequest.of(self.parameters(), ready.job.request());
-    door.enter(new Entrant(ready.authentic, open, ready.job.connection(), ready.job.waiting()));
+    return new Entrant(ready.authentic, open, ready.job.connection(), ready.job.waiting());
   }
 
   /** Each who is let in holds a seat, until her wish ends or she is turned back. */

@@ -1,5 +1,6 @@
 package org.quorate.authority.issuing;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
@@ -55,9 +56,13 @@ final class DoorHours {
     return attendance.arrival(deadline(), now());
   }
 
-  Ticket ticket(int member, long came) {
-    return Ticket.issue(
-        self.manifest(), self.number(), self.secrets(), member, hours.arrivalOf(member, came));
+  /** Each time is her {@link #arrival}. */
+  List<Ticket> tickets(List<Ticket.Arrival> came) {
+    List<Ticket.Arrival> dated =
+        came.stream()
+            .map(one -> new Ticket.Arrival(one.member(), hours.arrivalOf(one.member(), one.time())))
+            .toList();
+    return Ticket.issueAll(self.manifest(), self.number(), self.secrets(), dated);
   }
 
   /** The answer to every open just now, if there is one. */

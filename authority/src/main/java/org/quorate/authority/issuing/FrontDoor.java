@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,6 +71,12 @@ final class FrontDoor {
 
   /** What is known of an open before it is authenticated. */
   private record Arrival(long came, long source, boolean looksUp, Runnable freeSeat) {}
+
+  private record LetIn(Entrant entrant, int member, Arrival arrival) {
+    boolean lacksTicket() {
+      return entrant.open().ticket() == null;
+    }
+  }
 
   private final Authority self;
   private final BoardRelay board;
@@ -205,31 +213,46 @@ final class FrontDoor {
     var _ = seat(waiting, lane);
   }
 
-  /** Her open is authentic. */
-  void enter(Entrant entrant) {
+  /** These opens are authentic. Their tickets are signed together. */
+  void enter(List<Entrant> entrants) {
+    List<LetIn> letIn = entrants.stream().flatMap(entrant -> letIn(entrant).stream()).toList();
+    List<Ticket.Arrival> ticketless =
+        letIn.stream()
+            .filter(LetIn::lacksTicket)
+            .map(one -> new Ticket.Arrival(one.member, one.arrival.came))
+            .toList();
+    Iterator<Ticket> tickets = hours.tickets(ticketless).iterator();
+    for (LetIn one : letIn) {
+      UnaryOperator<Response> ticketed =
+          one.lacksTicket() ? adding(tickets.next()) : UnaryOperator.identity();
+      enterAgain(withRiders(one.entrant, one.member, one.arrival, ticketed));
+      one.arrival.freeSeat.run();
+    }
+  }
+
+  /** Empty if she has left, or is refused. */
+  private Optional<LetIn> letIn(Entrant entrant) {
     Arrival arrival = arrivals.get(entrant.waiting());
     if (arrival == null) {
-      return;
+      return Optional.empty();
     }
     int member = entrant.request().request().member();
     Response refusal = hours.refusal(member, arrival.came, entrant.open().ticket());
     if (refusal != null) {
       entrant.waiting().answer(refusal);
-      return;
+      return Optional.empty();
     }
     if (credits.take(member)) {
       door.trust(arrival.source);
     }
-    enterAgain(withRiders(entrant, member, arrival));
-    arrival.freeSeat.run();
+    return Optional.of(new LetIn(entrant, member, arrival));
   }
 
   /** Stands in for her open, and adds her ticket and the look-up to its answer. */
-  private Entrant withRiders(Entrant entrant, int member, Arrival arrival) {
+  private Entrant withRiders(
+      Entrant entrant, int member, Arrival arrival, UnaryOperator<Response> ticketed) {
     HeldRequest hers = entrant.waiting();
     HeldRequest standIn = new HeldRequest(hers.hold, hers.ahead);
-    UnaryOperator<Response> ticketed =
-        entrant.open().ticket() == null ? ticket(member, arrival.came) : UnaryOperator.identity();
     CompletableFuture<UnaryOperator<Response>> found =
         arrival.looksUp
             ? new EarlierVotes(self, board).lookUp(member)
@@ -248,8 +271,7 @@ final class FrontDoor {
     return new Entrant(entrant.request(), entrant.open(), entrant.connection(), standIn);
   }
 
-  private UnaryOperator<Response> ticket(int member, long came) {
-    Ticket ticket = hours.ticket(member, came);
+  private static UnaryOperator<Response> adding(Ticket ticket) {
     return answer -> answer.withHeader(OpenHeaders.TICKET, OpenHeaders.encode(ticket));
   }
 

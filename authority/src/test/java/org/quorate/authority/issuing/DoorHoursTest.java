@@ -16,6 +16,7 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.protocol.line.Ticket;
 
 class DoorHoursTest {
   private static final int MEMBERS = 4;
@@ -41,7 +42,9 @@ class DoorHoursTest {
     clock.now = deadline;
     assertNotNull(hours.refusal(MEMBERS - 1, hours.arrival(), null));
     assertNull(hours.refusal(MEMBERS, hours.arrival(), null));
-    assertEquals(deadline.toEpochMilli() - 1, hours.ticket(MEMBERS, hours.arrival()).time());
+    assertEquals(
+        deadline.toEpochMilli() - 1,
+        hours.tickets(List.of(new Ticket.Arrival(MEMBERS, hours.arrival()))).getFirst().time());
     clock.now = deadline.plus(self.definition().grace());
     assertNotNull(hours.refusal(MEMBERS, hours.arrival(), null));
   }

@@ -1,10 +1,14 @@
 package org.quorate.protocol.definition;
 
+import java.util.List;
 import org.quorate.protocol.encoding.Label;
 
 /** Signs for an authority without showing its key. */
 public interface AuthoritySigner {
   byte[] sign(Label label, byte[] statement);
+
+  /** As {@link #sign} for each statement, several times faster. */
+  List<byte[]> signAll(Label label, List<byte[]> statements);
 
   /** Gives the same signature every time. */
   byte[] signRepeatably(Label label, byte[] statement);

@@ -1,6 +1,7 @@
 package org.quorate.protocol.line;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Schnorr;
@@ -20,10 +21,24 @@ import org.quorate.protocol.encoding.Sizes;
 public record Ticket(int authority, long time, byte[] signature) {
   public static final int BYTES = 1 + Long.BYTES + Sizes.SIGNATURE;
 
+  /** What one ticket says. */
+  public record Arrival(int member, long time) {}
+
   public static Ticket issue(
       Manifest manifest, int authority, AuthoritySigner signer, int member, long time) {
-    byte[] statement = statement(manifest, member, time);
-    return new Ticket(authority, time, signer.sign(Label.TICKET, statement));
+    return issueAll(manifest, authority, signer, List.of(new Arrival(member, time))).getFirst();
+  }
+
+  /** As {@link #issue} for each, several times faster. */
+  public static List<Ticket> issueAll(
+      Manifest manifest, int authority, AuthoritySigner signer, List<Arrival> arrivals) {
+    List<byte[]> signatures =
+        signer.signAll(
+            Label.TICKET,
+            arrivals.stream().map(one -> statement(manifest, one.member, one.time)).toList());
+    return IntStream.range(0, arrivals.size())
+        .mapToObj(i -> new Ticket(authority, arrivals.get(i).time, signatures.get(i)))
+        .toList();
   }
 
   public boolean isFor(Manifest manifest, int member) {

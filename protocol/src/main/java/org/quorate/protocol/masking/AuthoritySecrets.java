@@ -1,6 +1,7 @@
 package org.quorate.protocol.masking;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
@@ -100,6 +101,11 @@ public final class AuthoritySecrets implements AuthoritySigner {
   @Override
   public byte[] sign(Label label, byte[] statement) {
     return signing.sign(label.text(), statement);
+  }
+
+  @Override
+  public List<byte[]> signAll(Label label, List<byte[]> statements) {
+    return List.of(signing.signAll(label.text(), statements));
   }
 
   @Override

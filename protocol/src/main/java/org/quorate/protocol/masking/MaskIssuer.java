@@ -139,7 +139,7 @@ public final class MaskIssuer {
           FreshSlot.statement(
               manifest, c.drawn.job.name(), authority, c.drawn.serial, c.commitment));
     }
-    return List.of(secrets.signing().signAll(Label.SLOT.text(), statements));
+    return secrets.signAll(Label.SLOT, statements);
   }
 
   private static MaskReply reply(Committed committed, byte[] signature) {
