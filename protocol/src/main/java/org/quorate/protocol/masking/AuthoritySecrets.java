@@ -141,10 +141,6 @@ public final class AuthoritySecrets implements AuthoritySigner {
         Label.ESCROW_KEY.begin().raw(definitionHash).u8(authority).raw(standby().encode()));
   }
 
-  SigningKey signing() {
-    return signing;
-  }
-
   /** x_j. */
   public Scalar standby() {
     return masking().standby.scalar();

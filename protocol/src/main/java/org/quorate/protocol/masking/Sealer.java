@@ -164,7 +164,7 @@ public abstract class Sealer {
 
   /** Signs each statement as a seal. */
   protected final List<byte[]> seals(List<byte[]> statements) {
-    return List.of(secrets.signing().signAll(Label.SEAL.text(), statements));
+    return secrets.signAll(Label.SEAL, statements);
   }
 
   /** The body of a request, if it is for this step of the call's session. */
