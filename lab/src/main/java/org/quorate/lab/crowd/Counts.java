@@ -8,6 +8,8 @@ final class Counts {
   enum Count {
     CONNECTIONS,
     HANDSHAKES,
+    /** Hellos that a member gave up after they were sent, which closes their connections. */
+    LEFT_HELLOS,
     SHED,
     /** By a full queue in the kernel. */
     DROPPED,

@@ -278,6 +278,7 @@ final class CrowdMember {
     for (Connection connection : List.copyOf(connections)) {
       if (connection.awaited != null && connection.awaited.request.request.equals(request)) {
         if (connection.up) {
+          crowd.counts.add(Count.LEFT_HELLOS, connection.awaited.ask instanceof Ask.Hello ? 1 : 0);
           hangUp(connection);
         }
         connection.awaited = null;

@@ -25,7 +25,9 @@ final class OrElseTest {
   void withNothingFailingABallotCostsOneOfEverything() {
     CrowdFigures run = Crowd.run(Runs.withThreeLiars(AuthorityLie.NONE));
     assertEquals(0, run.lost());
-    assertEquals(run.receipts(), run.count(Count.CONNECTIONS));
+    // One who nears the end of the paper while her hello is under way connects again.
+    assertAtMost(run.members() / 200, run.count(Count.LEFT_HELLOS));
+    assertEquals(run.receipts() + run.count(Count.LEFT_HELLOS), run.count(Count.CONNECTIONS));
     assertEquals(run.receipts(), run.count(Count.OPENS));
     assertEquals(0, run.count(Count.ABSENT_SLOTS) + run.count(Count.DIRECT_ASKS));
   }
