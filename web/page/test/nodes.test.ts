@@ -61,14 +61,18 @@ for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {
 
 // B2642.
 test("a silent node does not hold up word that members can vote", async () => {
-  const silence = Promise.withResolvers<Reply>();
+  let speak = (_: Reply) => {};
+  const silence = new Promise<Reply>((resolve) => {
+    speak = resolve;
+  });
   const body = new TextEncoder().encode(JSON.stringify({ election: "id", state: "ready" }));
   const network: Network = async ({ address }) =>
-    address === "a3" ? silence.promise : { status: 200, body };
-  const early = Promise.withResolvers<Nodes>();
-  const whole = fetchNodes(manifest, network, early.resolve);
-  const { canCast, authorities } = await early.promise;
-  assert.deepEqual([canCast, authorities], [true, ["up", "up", "down"]]);
-  silence.resolve({ status: 200, body });
-  assert.deepEqual((await whole).authorities, ["up", "up", "up"]);
+    address === "a3" ? silence : { status: 200, body };
+  let early: Nodes | undefined;
+  const whole = await fetchNodes(manifest, network, (soFar) => {
+    early = soFar;
+    speak({ status: 200, body });
+  });
+  assert.deepEqual([early?.canCast, early?.authorities], [true, ["up", "up", "down"]]);
+  assert.deepEqual(whole.authorities, ["up", "up", "up"]);
 });

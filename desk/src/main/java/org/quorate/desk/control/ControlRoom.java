@@ -1,5 +1,6 @@
 package org.quorate.desk.control;
 
+import org.apache.commons.io.file.PathUtils;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -62,6 +63,10 @@ public final class ControlRoom implements Closeable {
   private final RegisterSession desk;
   private final Settings settings;
   private final Path folder;
+
+  /** Lists of members on their way to a browser. A kill may leave one until the next start. */
+  private final Path lists;
+
   private final OfficeSigner office;
   private final Network nodes;
   private final ElectionWatch watch;
@@ -76,6 +81,8 @@ public final class ControlRoom implements Closeable {
     folder =
         PendingFile.createFolder(
             desk.turns().path().resolveSibling("control-" + manifest.idHex().substring(0, 8)));
+    lists = PendingFile.createFolder(folder.resolve("lists"));
+    PathUtils.cleanDirectory(lists);
     Optional<VoteRequest> hosted = HostedSetUp.sentRequest(desk.election());
     history = new History(new FolderDisk(folder), manifest.idHex());
     nodes = Directory.open(manifest, desk.election());
@@ -213,7 +220,7 @@ public final class ControlRoom implements Closeable {
     Require.that(hasResult(), "publish the result first.");
     CredentialStates states =
         CredentialStates.inRecord(site().resolve("record").toString(), manifest);
-    Path list = folder.resolve("voters-" + UUID.randomUUID() + ".csv");
+    Path list = lists.resolve(UUID.randomUUID() + ".csv");
     try {
       VoterList.save(desk.by(states), list).requireWhole();
       Files.copy(list, to.open());

@@ -114,13 +114,13 @@ public final class ControlView {
     return Map.of("tone", tone, "text", text);
   }
 
-  /** {@code range} is one of the charts' ranges, or anything else for the shortest. */
+  /** {@code range} is one of the charts' ranges, or anything else for the usual one. */
   public Map<String, Object> model(String range) {
     int minutes =
         RANGES.stream()
             .filter(one -> one.toString().equals(range))
             .findFirst()
-            .orElse(RANGES.getFirst());
+            .orElse(room.hasResult() ? 0 : RANGES.getFirst());
     Map<String, Object> model = new HashMap<>();
     model.put("headlines", headlines());
     model.put("updated", CLOCK.format(Zones.at(now, definition.zone())));

@@ -107,7 +107,7 @@ public final class ScrutinyPage {
     parts.add(
         said(
             "The longest waits",
-            "For a server, at home and in its line, by the middle authority's word.",
+            "Estimates by the middle authority: the wait at home and in its line, plus that for a receipt.",
             desk.longestWaits().isEmpty()
                 ? List.of(new Row("Waits of 5 s or more", "none seen"))
                 : desk.longestWaits().stream()
