@@ -142,7 +142,8 @@ class DeskHostsTest extends ServedDeskFixture {
     String vote = HostedSetUp.sentRequest(election).orElseThrow().idHex().substring(0, 16);
     for (String name : List.of("North", "South")) {
       Eventually.says(
-          "A long line", () -> Cli.attempt("host", "status", "--data", dir.resolve(name)).out());
+          "A later close waits",
+          () -> Cli.attempt("host", "status", "--data", dir.resolve(name)).out());
     }
     all.at("North", 0, "extend", vote, "--yes");
     await(officer, "/control", "North<td>Has approved");

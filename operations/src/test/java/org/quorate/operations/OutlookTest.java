@@ -39,7 +39,7 @@ class OutlookTest {
 
   @BeforeAll
   static void create(@TempDir Path dir) throws IOException {
-    local = LocalElection.offline(7, 10).members(20).create(dir);
+    local = LocalElection.offline(7, 10).members(20).grace(Duration.ofMinutes(5)).create(dir);
     manifest = local.folder().manifest();
     definition = manifest.definition();
   }

@@ -1,6 +1,5 @@
 package org.quorate.desk.control;
 
-import org.apache.commons.io.file.PathUtils;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +13,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.FolderDisk;
 import org.quorate.base.Json;
