@@ -31,13 +31,18 @@ final class MemberPage {
 
   /** For a member who has just come. */
   static MemberPage of(ClientParts parts) {
+    return of(parts, Kept.drawPlace(MemberPage::draw));
+  }
+
+  static MemberPage of(ClientParts parts, double place) {
     Election election = election(parts.manifest());
     Mailbox mailbox =
         new Mailbox(
             failure -> {
               throw failure;
             });
-    return new MemberPage(election, new Kept(election, MemberPage::draw), mailbox, parts.network());
+    return new MemberPage(
+        election, new Kept(election, place, MemberPage::draw), mailbox, parts.network());
   }
 
   /** The same member's next page. */

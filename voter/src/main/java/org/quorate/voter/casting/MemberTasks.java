@@ -25,8 +25,8 @@ record MemberTasks(SiteLights site, @Nullable MemberPage home) {
     PostTask begin(Surroundings outside, MemberPage page);
   }
 
-  MemberTasks atHome(ClientParts parts) {
-    return new MemberTasks(site, MemberPage.of(parts));
+  MemberTasks atHome(ClientParts parts, double place) {
+    return new MemberTasks(site, MemberPage.of(parts, place));
   }
 
   MemberTasks reloaded(ClientParts parts) {

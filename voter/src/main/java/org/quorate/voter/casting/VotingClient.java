@@ -25,6 +25,7 @@ import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.ForkEvidence;
+import org.quorate.voter.visit.Kept;
 import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.Verdict;
 
@@ -115,8 +116,13 @@ public final class VotingClient implements AutoCloseable {
    * @param roundTrip what she knows of her link beforehand
    */
   public VotingClient atHome(Network own, Duration roundTrip) {
+    return atHome(own, roundTrip, Kept.drawPlace(MemberPage::draw));
+  }
+
+  /** For load generators: the same, with her {@link Kept#place} already drawn. */
+  public VotingClient atHome(Network own, Duration roundTrip, double place) {
     ClientParts hers = parts.atHome(own, (int) roundTrip.toMillis());
-    return new VotingClient(hers, tasks.atHome(hers));
+    return new VotingClient(hers, tasks.atHome(hers, place));
   }
 
   /** A member arrives, and begins to read. */

@@ -30,10 +30,19 @@ public final class Kept {
 
   /** For a member who has just come. {@code draw} is as {@link Surroundings#draw}. */
   public Kept(Surroundings.Election election, IntUnaryOperator draw) {
-    place = (double) draw.applyAsInt(PLACES) / PLACES;
+    this(election, drawPlace(draw), draw);
+  }
+
+  /** The same, with her place already drawn. */
+  public Kept(Surroundings.Election election, double place, IntUnaryOperator draw) {
+    this.place = place;
     sealers = new Rotation(election.authorities(), election.enough(), draw);
     carriers = new Rotation(election.authorities(), election.enough(), draw);
     replicas = new Rotation(election.replicas(), election.faults() + 1, draw);
+  }
+
+  public static double drawPlace(IntUnaryOperator draw) {
+    return (double) draw.applyAsInt(PLACES) / PLACES;
   }
 
   /** For a drill that crowds some sealers: she tries this one first. */

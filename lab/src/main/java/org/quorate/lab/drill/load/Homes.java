@@ -5,6 +5,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import org.quorate.base.Futures;
 import org.quorate.lab.drill.LoadClock;
@@ -41,6 +42,7 @@ final class Homes {
   private final LoadClock clock;
   private final StepTimes steps;
   private final CachingHost lights;
+  private final Places places;
   private final long earlierHandshakes;
 
   /** Of the real network, to which the workload's distance is added. */
@@ -56,7 +58,9 @@ final class Homes {
       LoadClock clock,
       StepTimes steps,
       CachingHost lights,
-      Duration realRoundTrip) {
+      Duration realRoundTrip,
+      Places places) {
+    this.places = places;
     resting = real.peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
     this.real = real;
     this.lean = lean;
@@ -126,7 +130,7 @@ final class Homes {
       shared = isReal ? real.client : lean.client;
       roundTrip = realRoundTrip.plus(added);
       own = connect(isReal, added);
-      client = asPage(shared.atHome(timed(), roundTrip));
+      client = asPage(shared.atHome(timed(), roundTrip, places.draw(ThreadLocalRandom.current())));
       Schedule.firstSealer(workload, member).ifPresent(client::preferSealer);
     }
 
@@ -142,7 +146,8 @@ final class Homes {
 
     @Override
     public synchronized VotingClient another() {
-      return asPage(shared.atHome(own.network, roundTrip));
+      return asPage(
+          shared.atHome(own.network, roundTrip, places.draw(ThreadLocalRandom.current())));
     }
 
     @Override

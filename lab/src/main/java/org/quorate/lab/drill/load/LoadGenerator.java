@@ -199,7 +199,8 @@ public final class LoadGenerator implements Load {
             clock,
             steps,
             host,
-            roundTrip);
+            roundTrip,
+            new Places(share, shares, new AddressBook(manifest.definition()).servers(1).size()));
     Ticker ticker = new Ticker(clock, recorder, say);
     Function<Arrival, Device> devices =
         arrival ->
@@ -334,7 +335,8 @@ public final class LoadGenerator implements Load {
     List<Duration> times = new ArrayList<>();
     try (Network own = network.withOwnConnections()) {
       for (int j = 1; j <= Workload.AUTHORITIES; j++) {
-        Endpoint server = new AddressBook(manifest.definition()).servers(j).getFirst();
+        List<Endpoint> servers = new AddressBook(manifest.definition()).servers(j);
+        Endpoint server = servers.get((share - 1) * servers.size() / shares);
         askHealth(own, server).join();
         long began = System.nanoTime();
         askHealth(own, server).join();

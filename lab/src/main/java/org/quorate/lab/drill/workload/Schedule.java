@@ -75,7 +75,9 @@ public final class Schedule {
       if (behaviour == Behaviour.VOTE && member < Amending.spares(workload)) {
         behaviour = Behaviour.AMEND;
       }
-      drawn.add(new Arrival(at, castMicros(workload, member, at), behaviour, member, booth));
+      if (shareOf(member, shares) == share) {
+        drawn.add(new Arrival(at, castMicros(workload, member, at), behaviour, member, booth));
+      }
       if (behaviour != Behaviour.ABANDON) {
         casters[casterCount++] = i;
       }

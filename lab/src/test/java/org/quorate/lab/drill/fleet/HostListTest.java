@@ -51,7 +51,8 @@ class HostListTest {
     "kestrel-evening-third, 25",
     "kestrel-sites-fail, 74",
     "kestrel-triple-crowd, 90",
-    "thousand-machines, 1000",
+    "thousand-board, 223",
+    "thousand-machines, 999",
     "three-down, 13"
   })
   void eachExampleFitsItsWorkload(String name, int machines) throws IOException {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,11 +45,13 @@ class PlanTest {
   void theElectionReachesEveryHostWhicheverOneIsLost() throws IOException {
     Plan plan = thousandMachines();
     Map<String, List<String>> sources = new LinkedHashMap<>();
-    for (Host host : plan.hosts().subList(1, plan.hosts().size())) {
+    List<Host> others = new ArrayList<>(plan.nodeHosts().subList(1, plan.nodeHosts().size()));
+    plan.hosts().stream().filter(host -> host.nodes().isEmpty()).forEach(others::add);
+    for (Host host : others) {
       sources.put(host.name(), plan.sourcesFor(host).stream().map(Host::name).toList());
     }
     for (String lost : sources.keySet()) {
-      Set<String> reached = new HashSet<>(Set.of(plan.hosts().getFirst().name()));
+      Set<String> reached = new HashSet<>(Set.of(plan.nodeHosts().getFirst().name()));
       sources.forEach(
           (host, from) -> {
             if (!host.equals(lost) && from.stream().anyMatch(reached::contains)) {
