@@ -61,6 +61,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
 | [desk-for-many-votes](desk-for-many-votes.md) | One sign-in and one site port for all of an organiser's votes, resting, and a trial in a browser |
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
+| [awake-votes](awake-votes.md) | Which of a host's votes run, and why a stranger cannot wake them all |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
 | [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |
 | [new-member](new-member.md) | One rule for trying another server, what liars and a simulated crowd added to it, and what is weaker without lights |

@@ -82,22 +82,30 @@ A vote is a folder, and its stage is a function of the files there. Each step en
 | `election/manifest` | running | The same |
 | erased keys, then `erased` | erased | Erasing is repeated, and changes nothing more |
 
-A host erases on the agreed day, and only if its counter holds a final result. Otherwise it says that erasing is overdue, and tries again. A request whose closing time has passed is refused, so a replay cannot make keys again.
+A host erases on the agreed day, if its counter holds a final result. A request whose closing time has passed is refused, so a replay cannot make keys again. A withdrawn request is kept, with no keys, for the same reason.
+
+**With no result,** erasing may destroy a count, and waiting keeps secrets alive ([B2600](bugs/B2600.md)).
+
+| option | against |
+|---|---|
+| Wait until the operator erases by hand | An organiser who withholds the start keeps keys alive for as long as nobody looks |
+| Erase on the day | An outage of a few days destroys the count |
+| Erase if the log has no ballots | A host that is cut off cannot know that |
+| **Erase 30 days after a running host first finds it overdue** | An operator who ignores a month of warnings loses her share. It was chosen |
+
+The 30 days run from a time on disk, so neither a long outage nor one jump of the clock uses them up.
+
+**A later close** is an organiser's signed call, of which a host keeps only the latest. Approval has no file of its own: it is the authority's signature on that time, made by `LaterClose`. So the organiser sees what is true, however the operator signed.
+
+**The operator's page** is on the loopback, behind a secret path that lies in the host's folder. A cookie would go to every port of the machine. A lasting secret could be caught by a local user who takes the port while the service is down, so it is new at each start.
 
 ## Sleep
 
 A running node has dozens of threads, and timers down to a few milliseconds. To make each of them quiet would touch the whole of consensus, the detector and the counter, and would leave the memory.
 So **a vote sleeps by closing its nodes, and wakes by starting them.** That is a restart of the whole board, which every promise already survives. Asleep, a vote is its TLS keys and one timer.
 
-| a vote is awake | since |
-|---|---|
-| For ten minutes after a request from a member or a command, which is held until the node is ready, or for 5 s | She opens her link well before she casts |
-| For as long as a partner says that *it* has had such a request. It says so every few seconds | Nodes' own chatter must not count, or none would sleep. A host that restarts is woken again |
-| After the set-up, and from just before the close until its counter has the result | The board begins, closes and counts with nobody asking |
-| Once a day until the close, at a time that follows from its id | Disks are scrubbed, and a replica that was away catches up |
-
-`/health` and the lights wake nothing. A finished vote is just asleep: a reader of its record or a receipt wakes its replicas. Sleep never decides anything: the worst that a wrong lease does is to look like a crash.
-Anyone who knows the votes' addresses can keep them all awake, so a machine must have the memory for that.
+[Which votes are awake](awake-votes.md) has the rules. Nodes' own chatter does not count, or none would sleep. `/health` and the lights wake nothing. A finished vote is just asleep: a reader of its record or a receipt wakes its replicas.
+Sleep never decides anything: the worst that a wrong lease does is to look like a crash.
 
 Three first guesses were wrong:
 
@@ -116,12 +124,12 @@ A folder that does not open is reported, and the others start. A halt or a fork 
 
 | | what, and where to begin |
 |---|---|
-| 1 | **Many votes awake at once.** An awake node keeps all its timers, pings and threads, and every wake makes its own handshakes. Nothing limits how many votes wake together, and a stranger can wake them all. Ten cold hosts on four busy cores gave no receipt in five minutes when ten votes woke at once. Wake votes in turn, slow a quiet node's timers, and share the pools |
-| 2 | **The targets with ten organisations on a quiet machine,** and one busy election beside the others, which is not measured at all. `HostBenchmark` does the first |
+| 1 | **An awake vote is not cheap.** It keeps all its timers, pings and about 60 threads. [Their number is bounded](awake-votes.md), but members in dozens of votes at once still wait. Half of the cost is the probes between authorities, their ticks and their trial orders |
+| 2 | **The targets with 200 votes and ten organisations.** [Performance](../docs/performance.md#standing-services) says what was measured |
 | 3 | At [the desk for many votes](desk-for-many-votes.md): "Send my code again" and the portal, staff who see only their own co-operative's votes, a backup with no shell, and sites that outlast the desk |
-| 4 | **The operator's page,** and approving a later close there. `OrganiserCall.Step` is where an organiser's signed request to extend belongs |
-| 5 | Withdrawing a request. One that is replaced or declined elsewhere counts against `--most-votes` until its day of erasing. Deleting old records, and erasing by hand when there is no result |
-| 6 | A drill with real kills, whose record of clients' requests across several votes is checked. `InterruptedSetUpTest` only takes files away, and the other tests stop hosts in order. No test gives one vote another's ticket, mask or amendment, or has a crowd, a halt or a fork beside a healthy vote |
-| 7 | Each node sizes its sessions and its peers' buffers for the whole heap, so several busy votes can fill it. A node's log lines do not name its vote, and its own metrics are not served |
-| 8 | A trial from the installed package, two registrars, and a change of address. The host's unit for systemd has not been run, and the desk has none |
+| 4 | The operator's page is in English only, and does not tell her by itself that something waits |
+| 5 | The registrar's and the officer's requests to a sleeping vote wait in line with strangers'. They are signed, so `MemberCheck` could tell them apart |
+| 6 | A drill with real kills, whose record of clients' requests across several votes is checked. `InterruptedSetUpTest` only leaves the files that each kill would, and the other tests stop hosts in order. No test has a crowd, a halt or a fork beside a healthy vote |
+| 7 | A node's peers' buffers are sized for the whole heap, and its share is fixed when it starts. Its own metrics are not served, and lines that its virtual threads log do not name its vote |
+| 8 | A trial from the installed package, two registrars, and a change of address. The host's unit has been verified and its command run by an unprivileged user, but not under systemd, and the desk has none |
 | 9 | An attempt to break this design by someone who did not write it |

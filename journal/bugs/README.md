@@ -701,3 +701,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2402](B2402.md) | `host status` gives a close that has been moved | fixed |
 | [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |
 | [B2421](B2421.md) | A worker in a process of its own never goes on duty | fixed |
+| [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
+| [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,6 +15,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,17 +30,27 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Futures;
 import org.quorate.base.testing.Eventually;
 import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.boardclient.reading.Proven;
 import org.quorate.cli.Federation.Vote;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.group.Schnorr;
+import org.quorate.group.SigningKey;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskReply;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.VotingClient;
 import org.quorate.voter.visit.Verdict;
@@ -158,6 +170,53 @@ class StandingServiceTest {
     assertEquals(200, healthAs(two, peerPort));
     assertThrows(IOException.class, () -> healthAs(one, peerPort));
     two.cast(0, two.code(1), "no");
+    assertTicketAndMaskAreOnlyGoodIn(one, two.manifest());
+    assertAmendmentIsOnlyGoodIn(one, two);
+  }
+
+  /** North is authority 1 of both, and each has a member 0. */
+  private static void assertTicketAndMaskAreOnlyGoodIn(Vote one, Manifest other)
+      throws IOException {
+    Manifest own = one.manifest();
+    var secrets = AuthorityKeyring.read(one.folderAt("North").resolve("authority.key")).secrets();
+    Ticket ticket = Ticket.issue(own, 1, secrets, 0, 1);
+    assertTrue(ticket.isFor(own, 0));
+    assertFalse(ticket.isFor(other, 0));
+
+    MaskJob job = new MaskJob(0, 2, SigningKey.generate().verifyingKey().encode(), null);
+    List<MaskReply> masks = new ArrayList<>();
+    var _ =
+        BallotScheme.of(own)
+            .issuer(1, secrets)
+            .issue(
+                List.of(job),
+                (_, mask) -> {
+                  masks.add(mask);
+                  return new MaskNote(List.of(), mask.encode());
+                });
+    var claims = Stream.of(own, other).map(in -> masks.getFirst().slot().claim(in, job.name(), 1));
+    assertArrayEquals(new boolean[] {true, false}, Schnorr.verifyAll(claims.toList()));
+  }
+
+  private static void assertAmendmentIsOnlyGoodIn(Vote one, Vote two) throws IOException {
+    one.command(0, "roll", "revoke", "05", "--secret", one.secret());
+    int member = Credential.parse(one.manifest(), one.code(4)).member();
+    try (Network network = HttpNetwork.client(1)) {
+      Response proof = await(network, one, Request.get("/members/" + member), 403);
+      Request post = Request.post("/amendments", Proven.decode(proof.body()).entry());
+      await(network, one, post, 200);
+      await(network, two, post, 422);
+    }
+  }
+
+  private static Response await(Network network, Vote vote, Request request, int status)
+      throws IOException {
+    Definition.Replica first = vote.manifest().definition().replica(1);
+    Endpoint to = new Endpoint(first.workers().getFirst().address(), Pin.of(first.pin()));
+    return Eventually.sees(
+        "status " + status,
+        () -> Futures.join(network.send(to, request, LIMIT), LIMIT),
+        answer -> answer.status() == status);
   }
 
   private static int healthAs(Vote vote, Endpoint to) throws IOException {

@@ -9,6 +9,8 @@ import static org.quorate.host.Asked.assertRefused;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,12 +19,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.ByteWriter;
+import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
@@ -32,15 +36,22 @@ import org.quorate.election.standing.HostAnswer;
 import org.quorate.election.standing.HostAnswer.Stage;
 import org.quorate.election.standing.OrganiserCall;
 import org.quorate.election.standing.VoteRequest;
+import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Label;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.tlog.Sha256;
 
-/** A host's set-up, cut short after each file that it writes, and given wrong files. */
+/** A host's set-up and erasing, cut short after each file that it writes, and given wrong files. */
 class InterruptedSetUpTest {
   private Path dir;
   private Asked all;
   private VoteRequest request;
   private byte[] roll;
+  private CredentialSeed seed;
 
   /** Each host's latest answer that held anything. */
   private final Map<Integer, HostAnswer> given = new TreeMap<>();
@@ -57,8 +68,8 @@ class InterruptedSetUpTest {
     }
     Definition definition =
         request.define(ofAll(4, HostAnswer::acceptance).stream().map(Acceptance::decode).toList());
-    SetUp.define(dir.resolve("hers"), definition, Progress.NONE)
-        .publishRoll(CredentialSeed.generate(definition, new byte[32]));
+    seed = CredentialSeed.generate(definition, new byte[32]);
+    SetUp.define(dir.resolve("hers"), definition, Progress.NONE).publishRoll(seed);
     roll = Files.readAllBytes(dir.resolve("hers").resolve(ElectionFolder.columnName(0)));
   }
 
@@ -197,6 +208,112 @@ class InterruptedSetUpTest {
     assertRefused("is not the signature", () -> step(0, Stage.WANTS_SIGNATURES, swapped));
     bringAll(Stage.SET_UP);
     assertArrayEquals(manifest(3), manifest(0));
+  }
+
+  /** As a new process does. */
+  private Ending.Step finishEnding(int host, Instant now) throws IOException {
+    Ending ending = folder(host).ending();
+    Ending.Step step = ending.due(now);
+    if (step == Ending.Step.ERASE || step == Ending.Step.ERASE_WITHOUT_RESULT) {
+      ending.erase(step == Ending.Step.ERASE);
+    }
+    return step;
+  }
+
+  @Test
+  void aKillAfterAnyFileOfAWithdrawalEndsWithNoKeysAndNoRoll() throws IOException {
+    bringAll(Stage.WANTS_ESCROW_KEYS);
+    List<String> gone = List.of("authority.key", "replica.key", "election/definition");
+    for (int host = 0; host < 4; host++) {
+      folder(host).noteWithdrawn();
+      for (String name : gone.subList(0, host)) {
+        folder(host).ending().orderErasing();
+        Files.deleteIfExists(folder(host).dir.resolve(name));
+      }
+      assertEquals(VoteFolder.State.WITHDRAWN, folder(host).state());
+      assertEquals(Ending.Step.ERASE_WITHOUT_RESULT, finishEnding(host, Asked.NOW));
+      assertEquals(Ending.Step.NONE, finishEnding(host, Asked.NOW));
+      try (Stream<Path> left = Files.list(folder(host).dir)) {
+        assertEquals(
+            Set.of("request", "decision", "withdrawn", "erase", "erased"),
+            left.map(file -> file.getFileName().toString())
+                .filter(name -> !name.endsWith(".signed"))
+                .collect(Collectors.toSet()));
+      }
+    }
+  }
+
+  @Test
+  void erasingWaitsAMonthForAResultAndOnceBegunSurvivesAKillAndAClockThatIsSetBack()
+      throws IOException {
+    bringAll(Stage.WANTS_ESCROW_KEYS, Stage.WANTS_SIGNATURES, Stage.SET_UP);
+    assertRefused("members may have voted", () -> folder(0).noteWithdrawn());
+    // The hosts have been down for a year.
+    Instant back = request.erases().plus(Duration.ofDays(365));
+    Instant last = back.plus(Ending.WAIT_FOR_RESULT);
+    for (int host = 0; host < 3; host++) {
+      assertEquals(Ending.Step.NONE, finishEnding(host, request.erases().minusSeconds(1)));
+      assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(host, back));
+      assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(host, last.minusSeconds(1)));
+    }
+    Instant kept = folder(0).ending().keep(last.minusSeconds(1));
+    assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(0, last));
+    assertFalse(AuthorityKeyring.read(folder(0).authorityKeys).secrets().isErased());
+    finishEnding(0, kept);
+
+    // One is killed once it has decided, and one once its key file is erased.
+    folder(1).ending().orderErasing();
+    folder(2).ending().orderErasing();
+    AuthorityKeyring.erase(folder(2).authorityKeys);
+    assertRefused("being erased", () -> folder(1).ending().keep(last));
+    for (int host = 0; host < 3; host++) {
+      finishEnding(host, Asked.NOW);
+      assertEquals(Ending.Step.NONE, finishEnding(host, kept));
+      assertEquals(VoteFolder.State.ERASED, folder(host).state());
+      assertTrue(AuthorityKeyring.read(folder(host).authorityKeys).secrets().isErased());
+      assertArrayEquals(manifest(3), manifest(host));
+    }
+
+    Path half = folder(0).dir.resolveSibling(request.idHex() + Ending.DELETED);
+    Files.move(folder(0).dir, half);
+    assertEquals(List.of(), all.hosts.get(0).votes());
+    all.hosts.get(0).finishDeleting();
+    assertFalse(Files.exists(half));
+  }
+
+  @Test
+  void aRequestThatIsNeverDefinedEndsAtItsCloseAndOneWithNoStartOnItsDay() throws IOException {
+    bring(1, Stage.WANTS_ESCROW_KEYS);
+    finishEnding(0, request.sketch().closes());
+    assertEquals(VoteFolder.State.ABANDONED, folder(0).state());
+    assertEquals(Ending.Step.NONE, finishEnding(1, request.sketch().closes()));
+    finishEnding(1, request.erases());
+    assertEquals(VoteFolder.State.ABANDONED, folder(1).state());
+    assertEquals(Ending.Step.DELETE, finishEnding(1, request.erases().plus(Duration.ofDays(31))));
+  }
+
+  @Test
+  void aSleepingVoteTellsItsMembersFromStrangers() throws IOException {
+    bringAll(Stage.WANTS_ESCROW_KEYS, Stage.WANTS_SIGNATURES, Stage.SET_UP);
+    Manifest manifest = ElectionFolder.readManifest(folder(0).election);
+    Predicate<byte[]> passes =
+        body ->
+            new MemberCheck(folder(0).election, manifest, 1)
+                .isMembers(Request.post("/open", body))
+                .join();
+    assertTrue(passes.test(open(manifest, seed, 1)));
+    assertFalse(passes.test(open(manifest, seed, 2)));
+    assertFalse(
+        passes.test(
+            open(manifest, CredentialSeed.generate(manifest.definition(), new byte[32]), 1)));
+    assertFalse(passes.test(new byte[200]));
+  }
+
+  private static byte[] open(Manifest manifest, CredentialSeed codes, int authority) {
+    MemberKey key = MemberKey.derive(manifest, List.of(codes.credential(2))).getFirst();
+    var draft =
+        CastingRequest.draft(key, CastingRequest.Step.OPEN, authority, new byte[32], new byte[9]);
+    return MemberMessage.all(manifest, Label.REQUEST, List.of(draft)).getFirst();
   }
 
   @Test

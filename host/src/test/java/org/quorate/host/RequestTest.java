@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.Card;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.standing.Acceptance;
+import org.quorate.election.standing.ExtensionCall;
 import org.quorate.election.standing.HostAnswer;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.OrganiserCall;
@@ -189,6 +190,9 @@ class RequestTest {
             request.encode(),
             bytes -> assertNotEquals(request.idHex(), VoteRequest.decode(bytes).idHex()));
     var _ = survivors(HostAnswer.only(HostAnswer.Stage.ASKED, "note").encode(), HostAnswer::decode);
+    var _ = survivors(new ExtensionCall(Asked.NOW, "why").encode(), ExtensionCall::decode);
+    var _ = survivors(ExtensionCall.Answer.APPROVED.encode(), ExtensionCall.Answer::decode);
+    var _ = survivors(new Need(Need.Reason.DUTY, 1, 2, 3, 4).encode(), Need::decode);
   }
 
   /** How many of some changes to these bytes are not refused. */
