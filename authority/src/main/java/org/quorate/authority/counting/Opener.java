@@ -141,7 +141,9 @@ final class Opener {
       signed = record(count.ownOpenings());
     }
     if (headComparer.fork().isEmpty() && reposts.isDue()) {
-      int turn = self.number() + posts++;
+      // Its own replica is near, and likeliest to be up when this counter is.
+      int own = self.definition().ownReplica(self.number());
+      int turn = (own > 0 ? own - 1 : self.number()) + posts++;
       unopened.forEach(part -> post(signed.get(part), turn));
     }
   }

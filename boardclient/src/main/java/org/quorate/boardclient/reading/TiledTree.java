@@ -1,6 +1,7 @@
 package org.quorate.boardclient.reading;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -8,7 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.quorate.base.Futures;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -44,19 +49,37 @@ final class TiledTree implements Tree {
   /** Reads the edge from {@code source}. Other tiles come later, from anywhere in the record. */
   static TiledTree load(PublicRecord record, TreeHead head, RecordSource source)
       throws IOException {
-    Map<Integer, List<Hash>> edge = new HashMap<>();
-    for (int level = 0; level < Tile.levels(head.size()); level++) {
-      Tile last = Tile.at(level, Tile.count(level, head.size()) - 1, head.size());
-      if (!last.isFull()) {
-        edge.put(level, readHashes(source, last));
-      }
-    }
-    TiledTree tree = new TiledTree(record, head.size(), edge);
+    TiledTree tree = new TiledTree(record, head.size(), readEdge(record, head.size(), source));
     if (!tree.root(head.size()).equals(head.root())) {
       throw new BadRecordException(
           "the partial hash tiles do not give the signed root at size " + head.size());
     }
     return tree;
+  }
+
+  /** A node is asked for all levels at once, since a follower pays for them at every head. */
+  private static Map<Integer, List<Hash>> readEdge(
+      PublicRecord record, long size, RecordSource source) throws IOException {
+    Map<Integer, List<Hash>> edge = new HashMap<>();
+    Map<Integer, Future<List<Hash>>> asked = new TreeMap<>();
+    try {
+      for (int level = 0; level < Tile.levels(size); level++) {
+        Tile last = Tile.at(level, Tile.count(level, size) - 1, size);
+        if (!last.isFull() && source.servesEntries()) {
+          asked.put(level, record.threads().submit(() -> readHashes(source, last)));
+        } else if (!last.isFull()) {
+          edge.put(level, readHashes(source, last));
+        }
+      }
+      for (var level : asked.entrySet()) {
+        edge.put(level.getKey(), Futures.awaitIo(level.getValue()));
+      }
+      return edge;
+    } catch (RejectedExecutionException e) {
+      throw new InterruptedIOException("the record has been closed");
+    } finally {
+      asked.values().forEach(read -> read.cancel(true));
+    }
   }
 
   @Override
