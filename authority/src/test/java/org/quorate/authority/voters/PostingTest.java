@@ -168,10 +168,15 @@ class PostingTest extends ClientFixture {
     byte[] ballot = prepare(0);
     AtomicInteger open = new AtomicInteger();
     AtomicInteger most = new AtomicInteger();
+    AtomicInteger anywhere = new AtomicInteger();
     Network counting =
         new ForwardingNetwork(cluster.from(0)) {
           @Override
           public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+            if (request.path().equals("/ballots")) {
+              anywhere.incrementAndGet();
+              request.hold().onLeave(anywhere::decrementAndGet);
+            }
             if (request.path().equals("/ballots") && !to.address().startsWith("a")) {
               most.accumulateAndGet(open.incrementAndGet(), Math::max);
               request.hold().onLeave(open::decrementAndGet);
@@ -192,7 +197,7 @@ class PostingTest extends ClientFixture {
     assertInstanceOf(
         CancellationException.class,
         assertThrows(CompletionException.class, post::join).getCause());
-    eventually("her leaving", () -> open.get() == 0);
+    eventually("her leaving", () -> anywhere.get() == 0);
   }
 
   @Test
