@@ -102,7 +102,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified; square roots from the origin; what verifying still costs |
-| [counters-on-idle-cores](counters-on-idle-cores.md) | Why a nice counter still delays the replica beside it, and the idle policy does not |
+| [counters-on-idle-cores](counters-on-idle-cores.md) | Why a nice counter still delays the replica beside it, and the idle policy does not; reading from its own replica |
 | [second-review-of-casting](second-review-of-casting.md) | A review of hidden seeds, halves, kits, roots, vouching, the standing service and the changed fault tests |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |

@@ -22,7 +22,8 @@ Each figure is the p50 / p99 of a message's whole way in ms, over 3 s. The rows 
 | **`SCHED_IDLE`** | 14.4 / 50 | 12.2 / 30 | 13.0 / 25 |
 | None, and the pool at niceness 5 with a long slice | 12.1 / 28 | 11.5 / 21 | 11.6 / 24 |
 
-So a nice counter adds about 9 ms to 12, and an idle one adds nothing that shows. Lowering a replica's own verifiers gains too little to build.
+So a nice counter adds about 9 ms to 12, and an idle one adds nothing that shows. 
+Lowering a replica's own verifiers gains too little to build. In a second model four of them worked in bursts on a common beat, and the chain had 7.6 ms of work. Its median was 12.6 to 13.3 ms, and 10.3 to 11.3 with verifiers at niceness 5 or 10. Short slices for the chain changed nothing.
 
 ## What was built
 
@@ -30,3 +31,13 @@ A full machine starves such a thread, and a process cannot raise it again withou
 After the close, or in any smaller election, it counts as before. What it falls behind by, its authority's servers help to count after the close.
 
 It was not measured on a whole board: ten replicas do not fit on four cores.
+
+## Where a counter reads
+
+A replica that took no posts still sent 160 Mbit/s on that fleet, and the others 412. Counters took their bundles from all ten replicas in turn, though most had one on their own machine.
+So 40% of what a replica sent was the log again, and a shared machine received every ballot twice.
+
+A counter now asks its own replica first. It checks every byte against the head as before, and takes heads from all in turn, so this trusts nothing more.
+A replica that has just returned may lack bundles, and one that is slow would hold its counter back. So after a download of over 500 ms the counter goes back to taking turns, for a while.
+
+We expect about 0.1 cores of four from it, and have not measured that. Outside Java, those machines spent 0.45 cores at 1,650 ballots a second, and 0.6 to 0.7 at 8,100. **Most of that is for messages, and not for bytes:** a replica sends about 570 envelopes a second at any load.

@@ -110,6 +110,7 @@ Now only a *late* verification counts against a replica. The preference ends onl
 
 **Its price** is that certificates wait for the busier machines: 20 ms at the median here, and 95 at the p99. The model leaves out that those machines then lose their counters' verifying, which was 0.6 cores of four.
 We also tried choosing among all that keep up whenever few are quick. With three silent it asked for as many verifications, and the median rose to 89 ms.
+With eight workers a replica, a batch goes to 1.07 to 1.10 of them. Storing it at any worker that keeps up, and not only at a quick one, made that 1.07 to 1.14, and was dropped.
 
 With seven replicas, a certificate has three verifiers and the threshold is four, so nothing is vouched for. Counters then skip only what their own replica verified.
 

@@ -29,29 +29,32 @@ class BusyBoardTest {
   private record Answer(long at, Ask<BatchHeader> ask) {}
 
   private record Figures(
-      double vouched, double verifications, int askedOfDead, long p50, long p99) {}
+      double vouched, double verifications, double copies, int askedOfDead, long p50, long p99) {}
 
   private final Random random = new Random(1);
   private final PriorityQueue<Answer> due =
       new PriorityQueue<>(Comparator.comparingLong(Answer::at));
-  private final long[] stalledUntil = new long[11];
+  private long[][] stalledUntil;
   private final List<Long> waits = new ArrayList<>();
   private final List<BatchHeader> certified = new ArrayList<>();
   private int dead;
   private int vouched;
   private int verifications;
   private int askedOfDead;
+  private int copies;
 
   /** The first replicas fall silent after a minute, and the figures are of the next. */
-  private Figures play(int silent) {
+  private Figures play(int silent, int workers) {
+    stalledUntil = new long[11][workers];
     var certifier =
         new BatchCertifier<BatchHeader>(
-            ORIGIN, Collections.nCopies(10, 1), OWN, FakeKeys::checkAcks);
+            ORIGIN, Collections.nCopies(10, workers), OWN, FakeKeys::checkAcks);
     for (long now = 0; now < 2L * BATCHES * BEAT_MS; now++) {
       if (now == (long) BATCHES * BEAT_MS) {
         dead = silent;
         vouched = 0;
         verifications = 0;
+        copies = 0;
         waits.clear();
       }
       stall(now);
@@ -73,6 +76,7 @@ class BusyBoardTest {
     return new Figures(
         (double) vouched / BATCHES,
         (double) verifications / BATCHES,
+        (double) copies / BATCHES / (9 - silent),
         askedOfDead,
         waits.get(waits.size() / 2),
         waits.get(waits.size() * 99 / 100));
@@ -80,8 +84,10 @@ class BusyBoardTest {
 
   private void stall(long now) {
     for (int replica = 1; replica <= 10; replica++) {
-      if (random.nextInt(replica <= 7 ? 700 : 3000) == 0) {
-        stalledUntil[replica] = now + (long) (90 * random.nextExponential());
+      for (int worker = 0; worker < stalledUntil[replica].length; worker++) {
+        if (random.nextInt(replica <= 7 ? 700 : 3000) == 0) {
+          stalledUntil[replica][worker] = now + (long) (90 * random.nextExponential());
+        }
       }
     }
   }
@@ -90,10 +96,11 @@ class BusyBoardTest {
     for (Ask<BatchHeader> ask : actions.asks()) {
       int replica = ask.replica();
       verifications += ask.verify() && replica > dead ? 1 : 0;
+      copies += replica > dead && replica != ORIGIN && !ask.isStored() ? 1 : 0;
       askedOfDead += ask.verify() && replica <= dead ? 1 : 0;
       long work =
           ask.verify() ? 6 + (long) ((replica <= 7 ? 15 : 5) * random.nextExponential()) : 3;
-      long at = Math.max(now, stalledUntil[replica]) + work + ROUND_TRIP_MS;
+      long at = Math.max(now, stalledUntil[replica][ask.worker()]) + work + ROUND_TRIP_MS;
       due.add(new Answer(replica == ORIGIN ? now + 3 : replica <= dead ? now + 2000 : at, ask));
     }
     actions.certifiedInMs().ifPresent(waits::add);
@@ -106,13 +113,20 @@ class BusyBoardTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void ownReplicasVouchThoughTheOthersAreQuicker(int silent) {
-    Figures figures = play(silent);
+    Figures figures = play(silent, 1);
     assertTrue(figures.vouched() > 0.9 && figures.verifications() < 4.3, figures::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3})
+  void aBatchSeldomGoesToTwoWorkersOfOneReplica(int silent) {
+    Figures figures = play(silent, 8);
+    assertTrue(figures.copies() < 1.2, figures::toString);
   }
 
   @Test
   void silentReplicasAreSeldomAskedToVerify() {
-    Figures figures = play(3);
+    Figures figures = play(3, 1);
     assertTrue(figures.askedOfDead() < BATCHES / 30, figures::toString);
   }
 }
