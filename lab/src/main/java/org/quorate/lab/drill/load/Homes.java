@@ -4,9 +4,8 @@ import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import org.quorate.base.Futures;
 import org.quorate.lab.drill.LoadClock;
@@ -43,6 +42,7 @@ final class Homes {
   private final LoadClock clock;
   private final StepTimes steps;
   private final CachingHost lights;
+  private final Places places;
   private final long earlierHandshakes;
 
   /** Of the real network, to which the workload's distance is added. */
@@ -58,7 +58,9 @@ final class Homes {
       LoadClock clock,
       StepTimes steps,
       CachingHost lights,
-      Duration realRoundTrip) {
+      Duration realRoundTrip,
+      Places places) {
+    this.places = places;
     resting = real.peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
     this.real = real;
     this.lean = lean;
@@ -70,16 +72,16 @@ final class Homes {
     this.realRoundTrip = realRoundTrip;
   }
 
-  /** Plays one visit on a device of its own, and closes its connections once they are quiet. */
-  void visit(int member, Function<Device, CompletableFuture<Void>> visit) {
+  /** A device of her own, which has no connection yet. */
+  Device of(int member) {
     Home home = new Home(member);
     present.add(home);
-    Futures.then(visit.apply(home).thenCompose(_ -> home.client().quiet()), (_, _) -> home.leave());
+    return home;
   }
 
   /** Ends every visit, so that those who were never answered count too. */
   Map<String, Long> finish() {
-    present.forEach(Home::leave);
+    present.forEach(Home::end);
     synchronized (connections) {
       return Map.of(
           Counters.VISITS,
@@ -128,7 +130,7 @@ final class Homes {
       shared = isReal ? real.client : lean.client;
       roundTrip = realRoundTrip.plus(added);
       own = connect(isReal, added);
-      client = asPage(shared.atHome(timed(), roundTrip));
+      client = asPage(shared.atHome(timed(), roundTrip, places.draw(ThreadLocalRandom.current())));
       Schedule.firstSealer(workload, member).ifPresent(client::preferSealer);
     }
 
@@ -144,7 +146,8 @@ final class Homes {
 
     @Override
     public synchronized VotingClient another() {
-      return asPage(shared.atHome(own.network, roundTrip));
+      return asPage(
+          shared.atHome(own.network, roundTrip, places.draw(ThreadLocalRandom.current())));
     }
 
     @Override
@@ -154,7 +157,13 @@ final class Homes {
       client = asPage(client.reloaded(timed()));
     }
 
-    synchronized void leave() {
+    /** Her connections close once they are quiet. */
+    @Override
+    public void leave() {
+      Futures.then(client().quiet(), (_, _) -> end());
+    }
+
+    synchronized void end() {
       if (present.remove(this)) {
         hangUp();
         synchronized (connections) {
@@ -173,7 +182,7 @@ final class Homes {
     }
 
     private VotingClient asPage(VotingClient hers) {
-      return hers.readingLights(lights.from(own.network, roundTrip));
+      return hers.readingLights(lights.from(own.network, roundTrip, isReal));
     }
 
     private void hangUp() {
