@@ -61,6 +61,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
 | [desk-for-many-votes](desk-for-many-votes.md) | One sign-in and one site port for all of an organiser's votes, resting, and a trial in a browser |
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
+| [awake-votes](awake-votes.md) | Which of a host's votes run, and why a stranger cannot wake them all |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
 | [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |
 | [new-member](new-member.md) | One rule for trying another server, what liars and a simulated crowd added to it, and what is weaker without lights |
@@ -103,7 +104,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified; square roots from the origin; what verifying still costs |
-| [counters-on-idle-cores](counters-on-idle-cores.md) | Why a nice counter still delays the replica beside it, and the idle policy does not |
+| [counters-on-idle-cores](counters-on-idle-cores.md) | Why a nice counter still delays the replica beside it, and the idle policy does not; reading from its own replica |
 | [second-review-of-casting](second-review-of-casting.md) | A review of hidden seeds, halves, kits, roots, vouching, the standing service and the changed fault tests |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
