@@ -35,6 +35,7 @@ import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.FeedEncoder;
 import org.quorate.replica.sequencer.ReplicaState;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.sequencer.StartPermit;
@@ -81,6 +82,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final StretchesUnderWay stretchesUnderWay = new StretchesUnderWay();
   private final WillingAuthorities willing = new WillingAuthorities();
   private final DutyRoster roster;
+  private final FeedEncoder feedEncoder = new FeedEncoder();
   private final Sequencer sequencer;
 
   private final SharedCall<Long> sizePoll;
@@ -239,7 +241,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                   if (load != null) {
                     report(WorkerLoad.parse(load));
                   }
-                  return feed(asked[0], asked[1]).thenApply(this::answer);
+                  return feed(asked[0], asked[1])
+                      .handle((feed, failure) -> feed != null ? answer(feed) : noFeed(failure));
                 })));
 
     routes.get(paths.of(PeerProtocol.STATUS), own(_ -> status().thenApply(Response::json)));
@@ -259,8 +262,12 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     routes.post(paths.of(SequencerPaths.RETIRE), own(_ -> sequencer.retire().thenApply(_ -> DONE)));
   }
 
+  private static Response noFeed(Throwable failure) {
+    return Response.text(503, "it has no feed just now: " + Futures.cause(failure).getMessage());
+  }
+
   private Response answer(Feed feed) {
-    return Response.ok(feed.encode())
+    return Response.ok(feedEncoder.encode(feed))
         .withHeader(SequencerPaths.RESTORED, Long.toString(sequencer.restoredRound()))
         .withHeader(
             SequencerPaths.ON_DUTY,

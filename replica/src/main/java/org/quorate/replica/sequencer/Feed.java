@@ -1,6 +1,7 @@
 package org.quorate.replica.sequencer;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Digest;
@@ -93,7 +94,11 @@ public record Feed(
   }
 
   public byte[] encode() {
-    ByteWriter out = new ByteWriter().u8(VERSION).u64(from).countedList(batches, Batch::write);
+    return encode(Batch::write);
+  }
+
+  byte[] encode(BiConsumer<Batch, ByteWriter> writeBatch) {
+    ByteWriter out = new ByteWriter().u8(VERSION).u64(from).countedList(batches, writeBatch);
     return out.u64(size).u64(headSize).countedBytes(head).flag(ready).u16(syncMs).bytes();
   }
 

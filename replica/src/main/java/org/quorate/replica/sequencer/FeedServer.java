@@ -1,9 +1,7 @@
 package org.quorate.replica.sequencer;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -28,15 +26,13 @@ final class FeedServer {
     }
   }
 
-  private final SequencerCore core;
-  private final VouchedBatches vouched;
+  private final FeedTail tail;
   private final List<Poll> polls = new ArrayList<>();
   private volatile SequencerCore.View view;
   private boolean closed;
 
   FeedServer(SequencerCore core, VouchedBatches vouched) {
-    this.vouched = vouched;
-    this.core = core;
+    tail = new FeedTail((from, to) -> vouched.mark(core.batches(from, to)));
     view = core.view();
   }
 
@@ -103,16 +99,9 @@ final class FeedServer {
   }
 
   private void answer(List<Poll> due, SequencerCore.View now) {
-    // Workers that keep up all ask for the same position.
-    Map<Long, List<Feed.Batch>> read = new HashMap<>();
     for (Poll poll : due) {
       List<Feed.Batch> batches =
-          poll.from() >= now.size()
-              ? List.of()
-              : read.computeIfAbsent(
-                  poll.from(),
-                  from ->
-                      vouched.mark(core.batches(from, Math.min(now.size(), from + MAX_ENTRIES))));
+          poll.from() >= now.size() ? List.of() : tail.from(poll.from(), now.size());
       if (batches.isEmpty() && poll.from() < now.size()) {
         poll.feed().completeExceptionally(new IllegalStateException("these entries await repair"));
         continue;

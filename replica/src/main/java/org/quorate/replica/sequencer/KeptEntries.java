@@ -143,7 +143,7 @@ final class KeptEntries {
   }
 
   /** Walks back from the end, since most readers want only the last few batches. */
-  private static void slice(
+  static void slice(
       List<Feed.Batch> batches, long end, long from, long to, List<Feed.Batch> found) {
     int index = batches.size();
     long start = end;
