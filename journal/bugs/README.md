@@ -701,3 +701,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2402](B2402.md) | `host status` gives a close that has been moved | fixed |
 | [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |
 | [B2421](B2421.md) | A worker in a process of its own never goes on duty | fixed |
+| [B2540](B2540.md) | An overloaded replica floods itself with copies | fixed |

@@ -264,7 +264,7 @@ public final class BatchCertifier<B> {
     if (signed) {
       owed.get(ask.replica - 1).signed(ask.sentAt);
     } else if (flight.ballots) {
-      owed.get(ask.replica - 1).refused();
+      owed.get(ask.replica - 1).refused(ask.sentAt);
     }
     if (signed && ask.verify && flight.ballots) {
       record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt);

@@ -12,7 +12,8 @@ final class OwedAcks {
   private static final int MOST = 32;
 
   private final Deque<Long> askedAt = new ArrayDeque<>();
-  private boolean refused;
+  private long newestSigned = Long.MIN_VALUE;
+  private long newestRefused = Long.MIN_VALUE;
 
   void asked(long now) {
     if (askedAt.size() < MOST) {
@@ -22,16 +23,19 @@ final class OwedAcks {
 
   void signed(long wasAskedAt) {
     askedAt.removeIf(at -> at <= wasAskedAt);
-    refused = false;
+    newestSigned = Math.max(newestSigned, wasAskedAt);
   }
 
-  void refused() {
-    refused = true;
+  void refused(long wasAskedAt) {
+    newestRefused = Math.max(newestRefused, wasAskedAt);
   }
 
-  /** Whether its last answer was no ack, or it has been silent since that time. */
+  /**
+   * Whether none of its workers signed the newest that one has refused, or it has been silent since
+   * that time.
+   */
   boolean isAwaySince(long time) {
-    return refused || isSilentSince(time);
+    return newestRefused > newestSigned || isSilentSince(time);
   }
 
   boolean isSilentSince(long time) {

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
  * Finds how far bundles cover this worker's batches, which may then be deleted. A bundle's owners
  * usually write it within a second. If they are down or behind, nobody waits for them: the bundle
  * counts once a quorum of other replicas hold it, and failing that a sibling writes it as a
- * <em>stand-in</em>. A stand-in's file is deleted once an owner or such a quorum holds the bundle.
+ * <em>stand-in</em>, unless it is behind itself. A stand-in's file is deleted once an owner or such
+ * a quorum holds the bundle.
  *
  * <p>So an entry never leaves this replica's disks unless f + 1 honest others have it. One thread
  * calls {@link #step}, and any may ask.
@@ -99,6 +100,7 @@ final class BundleCover {
       return true;
     }
     if (!finder.owns(bundle)
+        && bundler.keepsUp()
         && (holders.isFirstStandIn(bundle) || isOlderThan(STEPS_FOR_SIBLINGS, bundle))) {
       if (bundler.standIns().isEmpty()) {
         LOG.warn("a worker of this replica is down or behind, so this one stores its bundles");

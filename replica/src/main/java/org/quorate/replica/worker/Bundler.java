@@ -233,7 +233,11 @@ final class Bundler {
 
   /** Whether it holds its bundles below this position, and has no large gap after it. */
   boolean hasCaughtUp(long position) {
-    return settledBelow() >= position && behind() <= TOLERATED;
+    return settledBelow() >= position && keepsUp();
+  }
+
+  boolean keepsUp() {
+    return behind() <= TOLERATED;
   }
 
   /** Finds files that are gone or cut short, long before the scrub would. For one thread. */

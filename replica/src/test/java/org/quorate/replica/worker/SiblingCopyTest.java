@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.net.Cancel;
@@ -39,6 +40,34 @@ class SiblingCopyTest {
         return () -> timers.remove(task);
       }
     };
+  }
+
+  /** B2540. */
+  @Test
+  void aReplicaWhoseWorkersAllFailIsNotFloodedWithCopies(@TempDir Path folder) throws IOException {
+    try (TestBoard board = new TestBoard(folder, 4)) {
+      PeerPorts peers = new PeerPorts(board.manifest.definition(), 1, byHand(board.client));
+      AtomicLong nanos = new AtomicLong();
+      SiblingCopy copy = new SiblingCopy(peers, 0, nanos::get);
+      Batch batch = Batch.of(1, 0, List.of(board.ballot(0)));
+      CompletableFuture<Void> first = copy.make(batch);
+      for (int sibling = 0; sibling < 3; sibling++) {
+        copies.removeFirst().complete(Response.busy(Duration.ZERO));
+      }
+      assertTrue(first.isDone());
+
+      for (int more = 0; more < 100; more++) {
+        nanos.addAndGet(Duration.ofMillis(20).toNanos());
+        assertTrue(copy.make(batch).isDone());
+      }
+      assertEquals(3, copies.size(), "one at a time to each");
+
+      copies.removeLast().complete(STORED);
+      CompletableFuture<Void> awaited = copy.make(batch);
+      assertFalse(awaited.isDone());
+      copies.removeLast().complete(STORED);
+      assertTrue(awaited.isDone());
+    }
   }
 
   @Test
