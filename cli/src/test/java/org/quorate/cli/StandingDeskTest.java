@@ -51,8 +51,11 @@ class StandingDeskTest {
   private static final String MEMBERS =
       IntStream.range(0, 20)
           .mapToObj(
-              m -> "%d,Member %1$d,m%1$d@example.org,%s\n".formatted(m, m < 10 ? "Hill" : "Dale"))
-          .collect(Collectors.joining("", "id,name,email,region\n", ""));
+              m ->
+                  "%03d,%s,Zoë,\"O'Hara, %1$d\",m%1$d@example.org,en,2\n"
+                      .formatted(m, m < 10 ? "Hill" : "Dale"))
+          .collect(
+              Collectors.joining("", "No,region,First name,Surname,E-mail,Language,votes\n", ""));
 
   @TempDir Path dir;
   private final Map<String, String> mails = new ConcurrentHashMap<>();
@@ -152,7 +155,16 @@ class StandingDeskTest {
 
     Vote withMembers() throws Exception {
       officer.get(base + "/prepare/members");
-      officer.upload(base + "/prepare/members", "check_list", MEMBERS, "section_column", "region");
+      officer.upload(
+          base + "/prepare/members",
+          "check_list",
+          MEMBERS,
+          "section_column",
+          "region",
+          "weight_column",
+          "votes",
+          "id_column",
+          "No");
       await("members", "20 members");
       return this;
     }
@@ -256,6 +268,7 @@ class StandingDeskTest {
     DeskVisitor clerk = as("carl");
     assertHolds("href=\"" + annual.base + "/\"", clerk.page);
     assertHolds("action=\"" + annual.base + "/add\"", clerk.get(annual.base + "/add"));
+    clerk.fields.put("cell4", "2");
     clerk.post(
         annual.base + "/add", "id", "99", "name", "Ed", "email", "ed@example.org", "cell0", "Hill");
     officer.get(annual.base + "/approvals");
@@ -334,6 +347,9 @@ class StandingDeskTest {
 
     Vote again = begin("Again", "members", shed.name);
     assertHolds("Dale", again.await("members", "20 members"));
+    String copied = Files.readString(again.folder.resolve("members.list"));
+    assertHolds("007,Zoë O'Hara, 7,m7@example.org,Hill,", copied.replace("\"", ""));
+    assertHolds("weight_column = 'votes'", Files.readString(again.folder.resolve("election.toml")));
     assertHolds("time_zone = 'UTC'", Files.readString(again.folder.resolve("election.toml")));
     officer.get("/organisations");
     officer.post("/organisations", "out", all.lines.get("East"), "lines", all.lines.get("Centre"));
