@@ -99,7 +99,7 @@ public final class Calling {
     }
     crowd.called(calling - before, step);
     if (line < NO_LINE) {
-      calling = Math.max(calling, others);
+      calling = Math.max(calling, (double) others);
     }
   }
 
