@@ -108,22 +108,16 @@ public final class FleetCheck implements Stage {
       try (Background<Boolean> _ = new Background<>("hosts", stage::followHosts)) {
         Report report =
             new Judge(plan.workload(), manifest, officer.signing(), exchange.network(), clock, say)
-                .run(stage, out, notes(plan));
+                .run(stage, out, plan.warmUp() ? List.of(DressRehearsal.NOTE) : List.of());
         Folders.delete(scratch);
         return report;
       }
     }
   }
 
-  private static List<String> notes(Plan plan) {
-    List<String> notes = new ArrayList<>();
-    if (plan.warmUp()) {
-      notes.add(DressRehearsal.NOTE);
-    }
-    if (plan.boardOnly()) {
-      notes.add("No voter was played: ready-made ballots were posted straight to the board.");
-    }
-    return notes;
+  @Override
+  public boolean playsVoters() {
+    return !plan.boardOnly();
   }
 
   private boolean followHosts() throws InterruptedException {

@@ -80,6 +80,7 @@ public record Judge(
     List<Usage> usage;
     List<Map<String, Histogram>> steps;
     List<String> allNotes = new ArrayList<>(notes);
+    allNotes.addFirst(howPlayed(stage));
     List<MachineTrace.WithSteps> traces;
     List<LoadSummary.WithHistory> histories;
     try (var fetching = new Background<>("histories", stage::histories);
@@ -247,6 +248,16 @@ public record Judge(
     return counters;
   }
 
+  private String howPlayed(Stage stage) {
+    if (!stage.playsVoters()) {
+      return "No voter was played: ready-made ballots were posted straight to the board.";
+    }
+    return switch (workload.voters()) {
+      case BOOTH -> "Voters shared their booth's open connections.";
+      case HOME -> "Each voter was at home, with her own TLS connections.";
+    };
+  }
+
   private String skippedProofs() {
     return "Proofs that each counter left to its own replica, since it last started: %s."
         .formatted(new Probe(manifest, network).vouched());
@@ -254,13 +265,7 @@ public record Judge(
 
   private List<String> notes(
       List<LoadSummary> loads, List<AttemptRecord> history, List<String> given) {
-    List<String> notes = new ArrayList<>();
-    notes.add(
-        switch (workload.voters()) {
-          case BOOTH -> "Voters shared their booth's open connections.";
-          case HOME -> "Each voter was at home, with her own TLS connections.";
-        });
-    notes.addAll(given);
+    List<String> notes = new ArrayList<>(given);
     var lost =
         history.stream()
             .filter(AttemptRecord::isLost)

@@ -39,11 +39,13 @@ public final class Probe {
   private final Manifest manifest;
   private final Definition definition;
   private final Network network;
+  private final AddressBook book;
 
   public Probe(Manifest manifest, Network network) {
     this.manifest = manifest;
     this.definition = manifest.definition();
     this.network = network;
+    book = new AddressBook(definition);
   }
 
   public Map<Integer, ReplicaStatus> replicas() {
@@ -70,7 +72,7 @@ public final class Probe {
   public Map<String, Map<String, Histogram>> steps(Predicate<String> among) {
     Map<String, CompletableFuture<Optional<Map<String, Histogram>>>> asked = new TreeMap<>();
     for (int r = 1; r <= definition.replicas().size(); r++) {
-      for (Endpoint worker : new AddressBook(definition).publicPorts(r)) {
+      for (Endpoint worker : book.publicPorts(r)) {
         if (among.test(worker.address())) {
           asked.put(
               worker.address(),
@@ -126,7 +128,6 @@ public final class Probe {
 
   /** The same, among only some addresses. */
   public List<String> notReady(Predicate<String> among) {
-    AddressBook book = new AddressBook(definition);
     List<Endpoint> all = new ArrayList<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
       all.addAll(book.servers(j));
@@ -147,11 +148,7 @@ public final class Probe {
 
   private <T> Map<Integer, CompletableFuture<Optional<T>>> askReplicas(
       String path, Function<byte[], T> parser) {
-    return askEach(
-        definition.replicas().size(),
-        r -> new AddressBook(definition).publicPort(r, 0),
-        path,
-        parser);
+    return askEach(definition.replicas().size(), r -> book.publicPort(r, 0), path, parser);
   }
 
   private <T> Map<Integer, CompletableFuture<Optional<T>>> askCounters(

@@ -28,6 +28,11 @@ public interface Stage {
   /** A line for each process that stopped although no fault stopped it. */
   List<String> crashes();
 
+  /** False if the load is of ready-made ballots. */
+  default boolean playsVoters() {
+    return true;
+  }
+
   /** Puts the nodes' logs in this folder, unless they are written there. */
   default void keepLogs(Path folder) throws IOException {}
 
