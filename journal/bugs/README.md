@@ -702,5 +702,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |
 | [B2421](B2421.md) | A worker in a process of its own never goes on duty | fixed |
 | [B2540](B2540.md) | An overloaded replica floods itself with copies | fixed |
+| [B2541](B2541.md) | Posts go to a dead replica's untried workers | fixed |
 | [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
 | [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |

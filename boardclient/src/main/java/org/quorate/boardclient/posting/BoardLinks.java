@@ -104,6 +104,11 @@ final class BoardLinks {
       return pulse;
     }
 
+    /** A dead worker's sibling may well be dead too, so it must answer a ping first. */
+    private boolean isWell(long now) {
+      return pulse.isWell(now) && (pulse.hasAnswered() || !measured.isMeasured());
+    }
+
     /** Whether a post on this link may well be lost. */
     boolean isOnTrial() {
       return window == 1;
@@ -249,7 +254,7 @@ final class BoardLinks {
    */
   @Nullable Link next(Predicate<Link> allowed, long now) {
     Predicate<Link> usable = link -> hasRoom(link, now) && allowed.test(link);
-    Link well = nextNearest(usable.and(link -> link.pulse.isWell(now)));
+    Link well = nextNearest(usable.and(link -> link.isWell(now)));
     return well != null ? well : nextNearest(usable);
   }
 

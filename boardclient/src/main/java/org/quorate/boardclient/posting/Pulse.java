@@ -76,6 +76,10 @@ public final class Pulse {
     return deafness;
   }
 
+  boolean hasAnswered() {
+    return answers > 0;
+  }
+
   boolean isMeasured() {
     return least != UNKNOWN;
   }

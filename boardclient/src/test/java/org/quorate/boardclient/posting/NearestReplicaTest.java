@@ -59,6 +59,17 @@ class NearestReplicaTest {
     assertNearlyAllGoNear(board);
   }
 
+  /** B2541. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 18})
+  void aSilentReplicaIsLeftAtOnceHoweverManyWorkersItHas(int workers) {
+    SimulatedBoard board = farBoard(workers);
+    board.conduct = (replica, _) -> replica == NEAR ? Conduct.SILENT : Conduct.HONEST;
+    board.pingConduct = board.conduct;
+    List<Long> waits = board.play(60, 8);
+    assertTrue(Collections.max(waits) < 440, Collections.max(waits) + " ms");
+  }
+
   @Test
   void aSilentWorkersSiblingTakesItsPostsUntilItReturns() {
     SimulatedBoard board = farBoard(4);
