@@ -704,5 +704,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2640](B2640.md) | `status` and the desk say that all is well, one failure from a stop or with no browser let in | fixed |
 | [B2641](B2641.md) | Nobody can list who voted once the nodes are off | fixed |
 | [B2642](B2642.md) | A status page waits for its slowest node, and shows the first deadline meanwhile | fixed |
+| [B2540](B2540.md) | An overloaded replica floods itself with copies | fixed |
+| [B2541](B2541.md) | Posts go to a dead replica's untried workers | fixed |
 | [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
 | [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |
