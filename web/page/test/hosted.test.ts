@@ -111,13 +111,24 @@ ${tables("authority", lines.slice(0, 3))}${tables("replica", lines)}`,
     );
     t.after(() => stop(desk));
     const room = await newDevice(browser);
-    await eventually("the desk", () => room.goto(`http://${at(deskAt, 0)}/`));
-    await room.getByLabel("Name").fill("olive");
-    await room.getByLabel("Password").fill(at(/Password +(\S+)/.exec(added) ?? [], 1));
-    await press(room, "Sign in");
-    await eventually("the control room", async () =>
-      (await room.goto(`http://${at(deskAt, 0)}/control`))?.ok(),
-    );
+    // A desk that is still starting lets nobody in.
+    await eventually("her sign-in", async () => {
+      await room.goto(`http://${at(deskAt, 0)}/`);
+      await room.getByLabel("Name").fill("olive");
+      await room.getByLabel("Password").fill(at(/Password +(\S+)/.exec(added) ?? [], 1));
+      const [answer] = await Promise.all([
+        room.waitForResponse(/sign-in/),
+        room.waitForEvent("load"),
+        press(room, "Sign in"),
+      ]);
+      assert.equal(answer.status(), 303, await room.locator("main").innerText());
+      return true;
+    });
+    await eventually("the control room", async () => {
+      const answer = await room.goto(`http://${at(deskAt, 0)}/control`);
+      assert.ok(answer?.ok(), await room.locator("main").innerText());
+      return true;
+    });
     // The desk's Java does not trust this test's certificate.
     await room.getByText("Browsers refuse every authority").waitFor();
     await press(room, "Ask for a later deadline");
