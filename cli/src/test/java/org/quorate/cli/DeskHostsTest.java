@@ -175,7 +175,7 @@ class DeskHostsTest extends ServedDeskFixture {
             0,
             "roll",
             "lookup",
-            voters.getFirst().split(",", -1)[0],
+            voters.getFirst().split("\"", -1)[1],
             "--record",
             site.resolve("record"),
             "--election",
