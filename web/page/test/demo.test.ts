@@ -14,8 +14,12 @@ test("the link that demo --serve prints casts a ballot, with no certificate to t
   t.after(() => browser.close());
 
   const page = await newDevice(browser);
-  const [hello] = await Promise.all([page.waitForResponse("**/look-up"), page.goto(link)]);
-  assert.equal(hello.status(), 200);
+  // She looks her code up on arrival only if the lights are quiet or missing, and cold nodes are busy.
+  await page.route("**/lights", (route) => route.fulfill({ status: 404 }));
+  await Promise.all([
+    page.waitForResponse((hello) => hello.url().endsWith("/look-up") && hello.status() === 200),
+    page.goto(link),
+  ]);
   await answer(page, (q) => q % 2 === 0);
   t.diagnostic(`cast in ${await cast(page)} ms`);
   const position = await page.getByRole("definition").textContent();
