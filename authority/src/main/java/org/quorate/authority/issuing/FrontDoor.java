@@ -54,8 +54,8 @@ final class FrontDoor {
   private static final int LINE_AFTER = 250;
 
   /**
-   * A step is answered within about this long. On a cold or starved machine it takes many seconds,
-   * even with no line, and members who were not told of that would open everywhere.
+   * An open is answered within about this long. Where peers are starved it lingers for seconds,
+   * with no seat, and members who were not told of that would open everywhere.
    */
   private static final int IN_HAND = 1_000;
 
@@ -89,10 +89,8 @@ final class FrontDoor {
   /** Each frees the seat of one open that awaits its masks. Any will do for any. */
   private final Queue<Runnable> opening = new ConcurrentLinkedQueue<>();
 
-  private record InHand(HeldRequest waiting, long since) {}
-
-  /** Steps that have been given seats, the oldest first, from the first that has no answer yet. */
-  private final Queue<InHand> inHand = new ConcurrentLinkedQueue<>();
+  /** Admitted opens, the oldest first, from the first that has no answer yet. */
+  private final Queue<Seated> inHand = new ConcurrentLinkedQueue<>();
 
   /** Under its own lock. */
   private final AwaitedPosts posts = new AwaitedPosts();
@@ -199,7 +197,6 @@ final class FrontDoor {
     }
     Runnable free = door.hold();
     waiting.whenOver(free);
-    inHand.add(new InHand(waiting, uptime.getAsLong()));
     return free;
   }
 
@@ -275,6 +272,7 @@ final class FrontDoor {
         open.freeSeat().run();
       } else {
         opening.add(open.freeSeat());
+        inHand.add(open);
         entrants.add(open.entrant());
       }
     }
@@ -369,9 +367,10 @@ final class FrontDoor {
 
   private long longestInHand() {
     synchronized (inHand) {
-      for (InHand oldest; (oldest = inHand.peek()) != null; inHand.remove()) {
-        if (!oldest.waiting.reply.isDone() && !oldest.waiting.hold.hasLeft()) {
-          return uptime.getAsLong() - oldest.since;
+      for (Seated oldest; (oldest = inHand.peek()) != null; inHand.remove()) {
+        HeldRequest waiting = oldest.entrant().waiting();
+        if (!waiting.reply.isDone() && !waiting.hold.hasLeft()) {
+          return uptime.getAsLong() - oldest.since();
         }
       }
       return 0;

@@ -2,6 +2,7 @@ package org.quorate.voter.casting;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class TaskRunner<T extends Task> implements Surroundings {
   private final MemberRequests requests;
   private final Observer observer;
   private final Map<Try, Heartbeats> holds = new HashMap<>(2);
+  private final List<Try> unsent = new ArrayList<>(1);
   private final Function<Surroundings, T> newTask;
   private @Nullable T task;
   private Consumer<HeldSession> onMark = _ -> {};
@@ -120,16 +122,20 @@ final class TaskRunner<T extends Task> implements Surroundings {
   public void send(Try request) {
     Heartbeats hold =
         new Heartbeats(
-            beat -> tell(hers -> hers.acked(request, MemberRequests.isWorking(request, beat))));
+            beat ->
+                tellOf(
+                    request, hers -> hers.acked(request, MemberRequests.isWorking(request, beat))));
     holds.put(request, hold);
+    unsent.add(request);
     Futures.then(
         requests.make(
             request,
             hold,
-            () -> tell(hers -> hers.sent(request)),
-            () -> tell(hers -> hers.landed(request))),
+            () -> reportSent(request, request.way.trips),
+            () -> tellOf(request, hers -> hers.landed(request))),
         (reply, failure) ->
-            tell(
+            tellOf(
+                request,
                 hers -> {
                   if (holds.remove(request) == null) {
                     return;
@@ -140,6 +146,30 @@ final class TaskRunner<T extends Task> implements Surroundings {
                     take(hers, request, reply);
                   }
                 }));
+  }
+
+  /**
+   * Each round trip takes a turn of her event loop, which is seconds on a starved machine. That is
+   * no node's delay, and more tries would only slow the loop further. So her time starts after as
+   * many turns.
+   */
+  private void reportSent(Try request, int turns) {
+    if (turns == 0) {
+      tellOf(request, _ -> {});
+    } else {
+      var _ = parts.network().after(Duration.ZERO, () -> reportSent(request, turns - 1));
+    }
+  }
+
+  /** No news of a request comes before the news that it has left. */
+  private void tellOf(Try request, Consumer<? super T> news) {
+    tell(
+        hers -> {
+          if (unsent.remove(request)) {
+            hers.sent(request);
+          }
+          news.accept(hers);
+        });
   }
 
   private void take(T hers, Try request, MemberRequests.Reply reply) {

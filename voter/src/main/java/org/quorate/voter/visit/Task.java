@@ -33,9 +33,6 @@ import org.quorate.voter.visit.Observer.Delay;
  * <p>The caller makes one call at a time, and begins with {@link #wake}.
  */
 public abstract sealed class Task permits SealTask, PostTask {
-  /** A new connection's first answer takes so many round trips: TCP, TLS and the request. */
-  private static final int TRIPS_TO_CONNECT = 3;
-
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   final Surroundings outside;
@@ -326,7 +323,7 @@ public abstract sealed class Task permits SealTask, PostTask {
   /** The ms that such a request and its answer spend on the way. */
   final int way(Try.Way way) {
     int roundTrip = Math.clamp(outside.roundTrip(), LEAST_ROUND_TRIP, LONGEST_ROUND_TRIP);
-    return way == Try.Way.CONNECTED ? roundTrip : TRIPS_TO_CONNECT * roundTrip;
+    return way.trips * roundTrip;
   }
 
   final boolean isCrowded(long now) {

@@ -9,11 +9,18 @@ public final class Try {
   /** How a request gets to its node. */
   public enum Way {
     /** On a connection that the node has already answered on, if that is still open. */
-    CONNECTED,
+    CONNECTED(1),
     /** On a new connection, which waits in the line. */
-    IN_LINE,
+    IN_LINE(3),
     /** On a new connection under the node's second name, which goes first. */
-    FIRST
+    FIRST(3);
+
+    /** The round trips until its answer. A new connection needs one for TCP, and one for TLS. */
+    public final int trips;
+
+    Way(int trips) {
+      this.trips = trips;
+    }
   }
 
   public final Peer to;
