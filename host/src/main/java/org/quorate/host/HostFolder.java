@@ -3,6 +3,7 @@ package org.quorate.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
@@ -22,6 +22,7 @@ import org.quorate.election.KeyFile;
 import org.quorate.election.SmallFile;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.Organiser;
+import org.quorate.election.standing.VoteRequest;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
 import org.quorate.net.HttpNetwork;
@@ -35,6 +36,7 @@ import org.quorate.net.TlsIdentity;
  */
 public final class HostFolder {
   private static final String KEYS = "host.key";
+  private static final String PAGE = "page";
   private static final String KIND = "host-keys";
   private static final int MAX_PERMISSION_BYTES = 1 << 20;
   private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
@@ -129,6 +131,25 @@ public final class HostFolder {
     return dir.resolve("organisers").resolve(HexFormat.of().formatHex(organiser.encode()));
   }
 
+  /** Those of the request's organisations that no rule here lists. A name alone proves nothing. */
+  public List<Organisation> unknownIn(VoteRequest request) throws IOException {
+    List<Organisation> unknown = new ArrayList<>(request.organisations());
+    unknown.remove(self);
+    permissions().forEach(one -> one.rule().ifPresent(rule -> unknown.removeAll(rule.partners())));
+    return unknown;
+  }
+
+  void notePageLink(URI link) throws IOException {
+    PendingFile.replaceSecret(dir.resolve(PAGE), link.toString().getBytes(UTF_8));
+  }
+
+  /** The operator's page at the service's latest start. Whoever has this acts as she does. */
+  public URI pageLink() throws IOException {
+    Require.that(
+        Files.exists(dir.resolve(PAGE)), "start the service first, with `quorate host run`.");
+    return URI.create(Files.readString(dir.resolve(PAGE)));
+  }
+
   VoteFolder vote(String id) {
     return new VoteFolder(dir.resolve("votes").resolve(id), self);
   }
@@ -160,7 +181,7 @@ public final class HostFolder {
    */
   public boolean announceChange(VoteFolder vote) {
     Duration patience = Duration.ofSeconds(5);
-    Request call = Request.post(HostedVote.WAKE_PATH + vote.id(), new ByteWriter().u32(0).bytes());
+    Request call = Request.post(HostedVote.WAKE_PATH + vote.id(), new byte[0]);
     try (Network own = HttpNetwork.node(tls, 1)) {
       return Futures.awaitIo(own.send(self.endpoint(), call, patience), patience).status() == 200;
     } catch (IOException _) {
