@@ -63,6 +63,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
 | [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |
+| [second-handshakes](second-handshakes.md) | Why members tried four servers with three sites down, the wait when a sealer dies, and a starved cold start |
 | [new-member](new-member.md) | One rule for trying another server, what liars and a simulated crowd added to it, and what is weaker without lights |
 | [hedging](hedging.md) | Why she dials three authorities on a missed beat and keeps no warm spare, and how a sealer proves its line |
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |

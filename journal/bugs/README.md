@@ -701,3 +701,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2402](B2402.md) | `host status` gives a close that has been moved | fixed |
 | [B2420](B2420.md) | Authorities that greet her and ignore her post keep her from the replicas | fixed |
 | [B2421](B2421.md) | A worker in a process of its own never goes on duty | fixed |
+| [B2520](B2520.md) | With three sites down, members herded from server to server | fixed |
+| [B2521](B2521.md) | A server that was back called nobody for up to 15 s | fixed |
+| [B2522](B2522.md) | On a starved machine, a drill's members took their own delay for the servers' silence | fixed |
+| [B2523](B2523.md) | Ten seconds after the close, servers told members of it at a sixth of their rate | fixed |

@@ -111,6 +111,7 @@ test("her sealer is silent at her post, so she greets the rest of t, and posts t
 test("a sealer that acks her post keeps her for a receipt's time, and its post runs on", async (t) => {
   const { calls, pass, post } = played(t, (call) => {
     queueMicrotask(() => call.onBeat?.(u8(0)));
+    for (const time of [250, 500, 750, 1000]) setTimeout(() => call.onBeat?.(u8(0)), time);
     return silence(call);
   });
   post();
@@ -119,6 +120,18 @@ test("a sealer that acks her post keeps her for a receipt's time, and its post r
   await pass(50);
   assert.equal(calls.length, 2);
   assert.equal(at(calls, 0).signal?.aborted, false);
+});
+
+test("a sealer that misses its next ack is silent, so she greets three others", async (t) => {
+  const { calls, pass, post } = played(t, (call) => {
+    if (call.address === SEALER) queueMicrotask(() => call.onBeat?.(u8(0)));
+    return silence(call);
+  });
+  post();
+  await pass(400);
+  assert.equal(calls.length, 1);
+  await pass(100);
+  assert.equal(calls.length, 4);
 });
 
 test("an ack that says that the board is missing sends her on at once", async (t) => {

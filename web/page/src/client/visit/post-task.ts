@@ -8,6 +8,9 @@ import { enough, type Surroundings } from "./surroundings.ts";
 import { PROCESSES_AT_ONCE, Task } from "./task.ts";
 import { NEVER, type Peer, type Question, Try, worker } from "./try.ts";
 
+/** An authority that holds her post acks it again within so many ms, up to so many times in all. */
+const [ACK_GAP, ACKS] = [250, 5];
+
 /** The slowest uplink that she allows for, in bytes a millisecond: 40 kbit/s. */
 const SLOWEST_UPLINK = 5;
 
@@ -86,7 +89,15 @@ export class PostTask extends Task {
     const usual = this.lights.isFresh(now)
       ? Math.floor((this.lights.provenBoard((4 * RECEIPT) / 5, now) * 5) / 4)
       : STEP;
-    return sent.ackedAt + Math.floor((usual * (this.holders + 1)) / 2);
+    const lateAt = sent.ackedAt + Math.floor((usual * (this.holders + 1)) / 2);
+    return Math.min(lateAt, this.silentAt(sent));
+  }
+
+  /** When an authority that holds her post has missed its next ack. */
+  private silentAt(sent: Try): number {
+    return sent.to.isAuthority && sent.isHeld && sent.acks < ACKS
+      ? sent.lastAckAt + ACK_GAP + this.way("connected") + ACK
+      : NEVER;
   }
 
   protected sawLights(now: number): void {
@@ -150,7 +161,8 @@ export class PostTask extends Task {
     const isBlind =
       sealer &&
       this.turns === 0 &&
-      carriers.isUnanswered(sealer.number) &&
+      (carriers.isUnanswered(sealer.number) ||
+        this.tries.some((one) => now >= this.silentAt(one))) &&
       !this.lights.isOut(sealer.number, now) &&
       !this.isCrowded(now);
     const count = isBlind ? Math.max(1, enough(this.election) - 1) : 1;

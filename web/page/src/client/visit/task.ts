@@ -121,8 +121,10 @@ export abstract class Task {
     this.proceed();
   }
 
-  /** The node holds the request. One that is not `working` lacks the masks or the board. */
+  /** The node holds the request, or still does. One that is not `working` lacks the masks or the board. */
   acked(request: Try, working: boolean): void {
+    request.acks++;
+    request.lastAckAt = this.outside.now();
     if (!this.tries.includes(request) || request.ackedAt !== NEVER) return;
     request.ackedAt = this.outside.now();
     request.isWrittenOff = !working;

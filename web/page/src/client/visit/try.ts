@@ -45,6 +45,9 @@ export class Try {
   /** When it left her device. Her own arithmetic comes before that, and is not the node's delay. */
   sentAt = NEVER;
   ackedAt = NEVER;
+  /** How many acks it has had, and when the last came. */
+  acks = 0;
+  lastAckAt = 0;
   /** Whether the node has spoken since she turned to it. */
   isHeard = false;
   /** Whether its answer has come, and her device is checking that. */

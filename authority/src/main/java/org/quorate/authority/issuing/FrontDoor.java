@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.OpenQueue.Seated;
 import org.quorate.authority.line.AwaitedPosts;
+import org.quorate.authority.line.RepeatedAcks;
 import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.base.Futures;
 import org.quorate.boardclient.health.LineStatus;
@@ -103,6 +104,9 @@ final class FrontDoor {
   /** Under its own lock. */
   private final AwaitedPosts posts = new AwaitedPosts();
 
+  /** Under its own lock. */
+  private final RepeatedAcks<HeldRequest> acks = new RepeatedAcks<>();
+
   /** By the wall clock, so time that another process or the host takes counts as busy. */
   private double idle;
 
@@ -142,11 +146,18 @@ final class FrontDoor {
   /** A server that is cut off says so, and holds her all the same, in case all others are too. */
   void hold(HeldRequest waiting, Awaited awaited) {
     if (awaited == Awaited.RECEIPT) {
-      boolean reached = board.isReached().getAsBoolean();
-      waiting.hold.beat((reached ? CastAck.WORKING : CastAck.NO_BOARD).encode());
+      ackPost(waiting);
+      synchronized (acks) {
+        acks.add(waiting, uptime.getAsLong());
+      }
     } else if (awaited == Awaited.SESSION && !waiting.ahead) {
       waiting.hold.beat((peers.isCutOff() ? CastAck.NO_MASKS : CastAck.WORKING).encode());
     }
+  }
+
+  private void ackPost(HeldRequest post) {
+    boolean reached = board.isReached().getAsBoolean();
+    post.hold.beat((reached ? CastAck.WORKING : CastAck.NO_BOARD).encode());
   }
 
   /** The time on the ticket of one who says hello now. */
@@ -309,6 +320,11 @@ final class FrontDoor {
     door.served();
   }
 
+  /** That is all that a member comes for after the close, so the seats must follow its rate. */
+  void toldOfClose() {
+    door.served();
+  }
+
   /** Gives every open that awaits a round this answer. */
   void answerAll(Response answer) {
     for (Seated open : work.ask(() -> opens.take(Integer.MAX_VALUE))) {
@@ -345,6 +361,11 @@ final class FrontDoor {
 
   /** Call it at every tick, from one timer. */
   void tick() {
+    List<HeldRequest> held;
+    synchronized (acks) {
+      held = acks.takeDue(post -> !post.isOver(), uptime.getAsLong());
+    }
+    held.forEach(this::ackPost);
     hours.tick();
     int late;
     synchronized (posts) {
@@ -390,8 +411,7 @@ final class FrontDoor {
   private long longestInHand() {
     synchronized (inHand) {
       for (Seated oldest; (oldest = inHand.peek()) != null; inHand.remove()) {
-        HeldRequest waiting = oldest.entrant().waiting();
-        if (!waiting.reply.isDone() && !waiting.hold.hasLeft()) {
+        if (!oldest.entrant().waiting().isOver()) {
           return uptime.getAsLong() - oldest.since();
         }
       }

@@ -24,7 +24,9 @@ record Greeter(
     boolean reading = asked.group(2) != null;
     Response closed = hours.closed();
     Response otherwise = closed != null ? closed : greeting(member, reading);
-    if (closed == null && !reading) {
+    if (closed != null) {
+      door.toldOfClose();
+    } else if (!reading) {
       return otherwise.now();
     }
     return new EarlierVotes(self, board).lookUp(member).thenApply(found -> found.apply(otherwise));

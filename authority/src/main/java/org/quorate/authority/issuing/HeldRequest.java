@@ -23,6 +23,10 @@ final class HeldRequest {
     reply.complete(response);
   }
 
+  boolean isOver() {
+    return reply.isDone() || hold.hasLeft();
+  }
+
   /** Runs a short task when it is answered, and when its member leaves. */
   void whenOver(Runnable task) {
     hold.onLeave(task);

@@ -26,6 +26,7 @@ import org.quorate.net.Heartbeats;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.CastAck;
+import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
@@ -82,6 +83,12 @@ class FrontDoorTest extends ClusterFixture {
   private Ticket ticket(int authority, int member) {
     Response hello = cluster.handle(authority, Request.get("/hello/" + member)).join();
     return Greeting.decode(parameters, hello.body()).ticket();
+  }
+
+  /** Moves the clock on, since a round may have to gather. */
+  private boolean hasAdmitted(int sessions) {
+    cluster.pass(Duration.ofMillis(5));
+    return cluster.metrics(1).registry().get("quorate.line.admitted").counter().count() >= sessions;
   }
 
   private void awaitTaken(int seats) {
@@ -174,6 +181,27 @@ class FrontDoorTest extends ClusterFixture {
     assertEquals(List.of(10, 12, 13), ordered());
   }
 
+  /** Were each of its opens to earn credit, it could pay for all of these places. */
+  @Test
+  void oneCodeThatTakesManyPlacesInTheLineKeepsNobodyOut() {
+    List<Sent> inside = fillSeats();
+    for (int i = 1; i <= 30; i++) {
+      Sent earning = open(3, null);
+      int sessions = SEATS + i;
+      eventually("its session", () -> hasAdmitted(sessions));
+      earning.hold.leave();
+    }
+    byte[] again = attempt(3).openRequest();
+    List<Sent> places =
+        IntStream.range(0, 400).mapToObj(_ -> send(3, "/open", again, false)).toList();
+    places.subList(0, 200).forEach(sent -> sent.hold.leave());
+    assertEquals(200, gauge("door.untrusted"));
+    open(10, "/open", null, false);
+    assertEquals(1, gauge("door.waiting"));
+    inside.forEach(sent -> sent.hold.leave());
+    Eventually.sees("her order", this::ordered, members -> members.contains(10));
+  }
+
   /** B2201. */
   @Test
   void theWaitAtHomeCountsForTheOperatorAndForTheOfficersClose() {
@@ -192,12 +220,13 @@ class FrontDoorTest extends ClusterFixture {
     cluster.conduct = (call, honest) -> call.is("/ballots") ? held(honest.get()) : honest.get();
     cluster.serversReachBoard = false;
     Sent post = send(3, "/ballots", ballot, false);
-    assertEquals(List.of(CastAck.NO_BOARD), post.acks);
+    assertEquals(CastAck.NO_BOARD, post.acks.getFirst());
     awaitTaken(1);
     assertTrue(cluster.load(1).boardMs() >= 1_000, cluster.load(1).toString());
+    eventually("its last ack", () -> post.acks.size() == CastingLimits.ACKS);
     released.complete(true);
     assertEquals(200, post.status());
-    assertEquals(1, post.acks.size());
+    assertEquals(CastingLimits.ACKS, post.acks.size());
     awaitTaken(0);
   }
 
@@ -245,6 +274,18 @@ class FrontDoorTest extends ClusterFixture {
     assertNull(unchecked.header(Greeting.LOOK_UP_HEADER));
     Response hello = cluster.handle(1, Request.get("/hello/3/look-up")).join();
     assertFalse(hello.headers().containsKey(Greeting.LOOK_UP_HEADER));
+  }
+
+  /** B2523. No session is opened after the close, and seats must not fall for that. */
+  @Test
+  void seatsGrowWithTheMembersWhoAreToldOfTheClose() {
+    cluster.board.close();
+    cluster.doChores();
+    eventually("the close", () -> cluster.load(1).closed());
+    for (int i = 0; i < 4 * SEATS; i++) {
+      assertEquals(410, cluster.handle(1, Request.get("/hello/5")).join().status());
+    }
+    assertTrue(gauge("door.seats") >= 2 * SEATS, gauge("door.seats") + " seats");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.quorate.boardclient.posting.LookUps;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.lab.fixture.memory.EscrowCoalition;
+import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Heartbeats;
@@ -250,6 +252,40 @@ class HomeTest extends ClientFixture {
       assertInstanceOf(Verdict.AlreadyVoted.class, late.join());
       assertEquals(1, nodes.distinctBallots(), "the second ballot never left her device");
     }
+  }
+
+  /** B2522. Her alarms ring, and the loop that would send her request has not had its turn. */
+  @Test
+  void aStarvedEventLoopIsNoServersSilence() {
+    CompletableFuture<Runnable> turn = new CompletableFuture<>();
+    AtomicInteger alarms = new AtomicInteger();
+    AtomicInteger requests = new AtomicInteger();
+    Network link =
+        new ForwardingNetwork(cluster.from(0)) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+            requests.incrementAndGet();
+            return Cluster.silent();
+          }
+
+          @Override
+          public Cancel after(Duration delay, Runnable task) {
+            if (delay.isZero() && requests.get() == 0 && turn.complete(task)) {
+              return () -> {};
+            }
+            return super.after(
+                delay,
+                () -> {
+                  task.run();
+                  alarms.addAndGet(requests.get() > 0 ? 1 : 0);
+                });
+          }
+        };
+    var _ = client.atHome(link).postSaved(0, prepare(0));
+    eventually("three alarms", () -> alarms.get() >= 3);
+    assertEquals(1, requests.get());
+    turn.join().run();
+    eventually("her next try", () -> requests.get() > 1);
   }
 
   private static void beat(Network timers, Heartbeats hold) {

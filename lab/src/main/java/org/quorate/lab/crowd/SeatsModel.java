@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.lights.Calling;
 import org.quorate.authority.line.AwaitedPosts;
+import org.quorate.authority.line.RepeatedAcks;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.net.admission.WaitingLine;
 import org.quorate.protocol.lights.Light;
@@ -33,6 +34,7 @@ final class SeatsModel {
   private final PortLine line;
   private final Calling calling;
   private final AwaitedPosts posts = new AwaitedPosts();
+  private final RepeatedAcks<HeldCall> acks = new RepeatedAcks<>();
   private final Queue<HeldCall> opens = new ArrayDeque<>();
   private final Queue<HeldCall> inHand = new ArrayDeque<>();
   private long admitsBefore = Long.MAX_VALUE;
@@ -59,8 +61,12 @@ final class SeatsModel {
   void arrived(HeldCall call) {
     if (call.ask instanceof Ask.Post) {
       call.ack(crowd.board.isReached());
+      acks.add(call, crowd.now());
     } else if (call.ask instanceof Ask.Open open && !open.ahead()) {
       call.ack(!server.links.isCutOff());
+    }
+    if (server.knowsClose) {
+      line.seats.served(crowd.now());
     }
     call.hasWaited = call.connection.hasSeat;
     call.connection.hasSeat = false;
@@ -183,6 +189,7 @@ final class SeatsModel {
 
   void tick() {
     int now = crowd.now();
+    acks.takeDue(post -> !post.isOver(), now).forEach(post -> post.ack(crowd.board.isReached()));
     idle += (server.idleShare() - idle) / IDLE_OVER_TICKS;
     line.seats.setIdle(idle);
     line.seats.setLatePosts(posts.late(now));

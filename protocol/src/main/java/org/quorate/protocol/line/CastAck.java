@@ -4,7 +4,7 @@ import java.util.List;
 import org.quorate.base.ByteReader;
 
 /**
- * A server's one immediate word on an open or a post of a member who has pressed Cast. It is not
+ * A server's immediate word on an open or a post of a member who has pressed Cast. It is not
  * proven. The server holds the request whichever it says.
  */
 public enum CastAck {

@@ -1,6 +1,8 @@
 package org.quorate.voter.visit;
 
 import static org.quorate.boardclient.health.UnfinishedStatus.PROCESSES_AT_ONCE;
+import static org.quorate.protocol.line.CastingLimits.ACKS;
+import static org.quorate.protocol.line.CastingLimits.ACK_GAP;
 import static org.quorate.voter.visit.MemberTimes.ACK;
 import static org.quorate.voter.visit.MemberTimes.FIRST_GAP;
 import static org.quorate.voter.visit.MemberTimes.LOOK_UP;
@@ -116,7 +118,14 @@ public final class PostTask extends Task {
       return sent.sentAt + way(sent.way) + sent.forUpload + (sent.to.isAuthority() ? ACK : LOOK_UP);
     }
     long usual = lights.isFresh(now) ? lights.provenBoard(4 * RECEIPT / 5, now) * 5L / 4 : STEP;
-    return sent.ackedAt + usual * (holders() + 1) / 2;
+    return Math.min(sent.ackedAt + usual * (holders() + 1) / 2, silentAt(sent));
+  }
+
+  /** When an authority that holds her post has missed its next ack. */
+  private long silentAt(Try sent) {
+    return sent.to.isAuthority() && sent.isHeld() && sent.acks < ACKS
+        ? sent.lastAckAt + ACK_GAP + way(Way.CONNECTED) + ACK
+        : NEVER;
   }
 
   @Override
@@ -191,7 +200,8 @@ public final class PostTask extends Task {
     boolean isBlind =
         sealer != null
             && turns == 0
-            && kept.carriers.isUnanswered(sealer.number())
+            && (kept.carriers.isUnanswered(sealer.number())
+                || tries.stream().anyMatch(one -> now >= silentAt(one)))
             && !lights.isOut(sealer.number(), now)
             && !isCrowded(now);
     List<Integer> next = candidates(true, now);

@@ -126,8 +126,13 @@ public abstract sealed class Task permits SealTask, PostTask {
     proceed();
   }
 
-  /** The node holds the request. One that is not {@code working} lacks the masks or the board. */
+  /**
+   * The node holds the request, or still does. One that is not {@code working} lacks the masks or
+   * the board.
+   */
   public final void acked(Try request, boolean working) {
+    request.acks++;
+    request.lastAckAt = outside.now();
     if (tries.contains(request) && request.ackedAt == NEVER) {
       request.ackedAt = outside.now();
       request.isWrittenOff = !working;

@@ -35,6 +35,11 @@ public final class Try {
 
   long ackedAt = NEVER;
 
+  /** How many acks it has had, and when the last came. */
+  int acks;
+
+  long lastAckAt;
+
   /** Whether the node has spoken since she turned to it. */
   boolean isHeard;
 

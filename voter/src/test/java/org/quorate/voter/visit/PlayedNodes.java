@@ -15,6 +15,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.quorate.boardclient.addresses.Peer;
+import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 
 /** Seven authorities and ten replicas, which answer as the front door does. Times are from 0. */
@@ -261,7 +262,15 @@ final class PlayedNodes {
   }
 
   private void ack(Try request, boolean working) {
+    boolean repeats = request.to.isAuthority() && request.ask instanceof Ask.Post;
+    ack(request, working, repeats ? CastingLimits.ACKS : 1);
+  }
+
+  private void ack(Try request, boolean working, int times) {
     send(request, 0, () -> visit.ack(request, working));
+    if (times > 1 && visit.awaits(request)) {
+      visit.after(CastingLimits.ACK_GAP, () -> ack(request, working, times - 1));
+    }
   }
 
   private void answer(Try request, int work, Answer answer) {

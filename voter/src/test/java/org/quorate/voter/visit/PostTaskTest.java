@@ -67,6 +67,18 @@ final class PostTaskTest {
     assertTrue(her.told.contains(Delay.BOARD_IS_SLOW));
   }
 
+  /** With no lights she would allow a receipt 1.2 s, and might then try the other two first. */
+  @ParameterizedTest
+  @ValueSource(ints = {70, 150, 300})
+  void threeSitesThatFreezeWhileOneHoldsHerPostCostHerUnderASecondAndAQuarter(int after) {
+    her.inOrderFrom(1).site.serves = Serves.NONE;
+    her.nodes.conduct =
+        (node, time) ->
+            node.number() <= 3 && her.madeAt >= 0 && time >= her.madeAt + after ? SILENT : WELL;
+    her.readAndCast(10_000, 5_000);
+    her.finishBy(15_000 + 1_250, "her receipt");
+  }
+
   @ParameterizedTest
   @CsvSource({"LIGHTS", "NONE"})
   void authoritiesThatGreetHerAndIgnoreHerPostDoNotKeepHerFromTheReplicas(Serves serves) {

@@ -1,0 +1,82 @@
+# Second handshakes, and the seconds in which sites fail
+
+[The specification](../docs/spec/member.md) has the member's rules, and [the lights](../docs/spec/lights.md#what-a-member-concludes) what she concludes.
+
+## The problem
+
+[Run E](where-the-time-goes.md) made 1.55 handshakes a visit, where the target is 1.1. With three sites down its servers were the bound, so each spare handshake cost receipts.
+These are the servers that a member tried after Cast, from every 20th attempt.
+
+| seconds of run E | what happened | tries | why more than one |
+|---|---|---|---|
+| 60 to 115 | Calm | 1.02 to 1.07 | One or two members in 100 missed an ack, and greeted three others |
+| 135 to 200 | Two generators of 40 fell behind, and one site was down for 25 s | 1.2 to 1.8 | Up to one member in 20 made eight tries or more. We take those for the two generators' |
+| 200 to 205 | Three sites fail | 2.9 | The dead sealers' members greeted three others, and a pause of the board made others post twice |
+| 215 to 230 | They are down, and return | 3.4 to 3.7 | Most members tried three or four authorities |
+
+The drill's own plan adds about 0.06: repeats go to a replica, and one member in 32 compares heads. Of the 540,000 hellos, 197,000 were said on arrival in the first minute, while the lights were quiet. About 330,000 were never answered, as when another server has answered first.
+
+## The herd
+
+The simulator's servers were equal, and it gave 1.12 handshakes in such an overload. With speeds that differ by up to 40% and drift, and pauses of tens of ms, it gave 1.67.
+Its lights then showed lines of 0 and 30 s side by side, which changed places every few seconds. [B2520](bugs/B2520.md) has the cause.
+
+The table is of `quorate crowd --small tight-uneven` at three loads, seed 1, one run each. Cells are handshakes a ballot; the p99 of the worst 5 s. The four sites that are left can serve about 0.6.
+
+| load, as a share of seven sites' capacity | 0.52 | 0.58 | 0.70 |
+|---|---|---|---|
+| Before | 1.44; 1.7 s | 1.67; 14.3 s | 1.55; 18.6 s |
+| Only: she compares with one random sibling | 1.38; 1.7 s | 1.45; 5.6 s | 1.31; 18.7 s |
+| Only: every gone authority counts as longest | 1.16; 2.0 s | 1.19; 5.6 s | 1.22; 20.8 s |
+| Both, and [a server that is back calls at once](bugs/B2521.md) | 1.16; 4.3 s | 1.19; 7.0 s | 1.17; 13.7 s |
+| **The same, but half of the gone count** | **1.18; 1.7 s** | **1.18; 1.9 s** | **1.18; 9.1 s** |
+| All of the gone count for her patience, and none for passing over an authority | 1.17; 2.6 s | 1.20; 2.8 s | 1.18; 14.4 s |
+| All for her patience, and one of three for passing over | 1.16; 2.3 s | 1.18; 2.1 s | 1.17; 9.4 s |
+
+If all of the gone count, the proven wait of four is the longest, and nobody leaves a slow authority. Half keeps it the median of those that are left, so one figure serves both uses. The returning server's gain was not measured by itself.
+
+**An earlier wrong guess.** [The lights](lights.md#the-format) rejected "the shorter of two" because two servers would herd. Comparing with the shortest is the same for two, and worse for more.
+
+## A sealer that dies while it holds her post
+
+With round trips of 60 ms, a member whose sealer is dead at Cast needs 160 ms to miss its ack, 180 to greet another, and 60 to post. So **her floor is 400 ms and the board's time.** The p99 of those 5 s is about the 90th percentile of such members. It is under 1 s only if nine receipts in ten take under 600 ms.
+
+Members whose posts were in hand were slower. They waited 1.25 times the slowest recent receipt, and a third then picked another dead site. They are about 4% of those 5 s, so they set the p99.
+
+**A server now acks a post again every 250 ms, five times at most.** One that misses an ack is silent, and she greets three others.
+These are from the scenario above at a load of 0.34, with a board of 300 ms and a tail. A missed ack was then noticed 60 ms sooner than in the product.
+
+| | one ack | repeated acks |
+|---|---|---|
+| Of about 300 who cast in the last 600 ms before the failure, waited over 1 s | 57 | 6 |
+| p99 of the worst 5 s, ms | 1,228 | 1,090 |
+| Handshakes a ballot, over 28 s of arrivals | 1.17 | 1.18 |
+| CPU a ballot, ms | 4.02 | 4.05 |
+
+What is left over 1 s is the board's own tail. The gain grows with the board's slowest receipt, which was twice as long in run E. It costs one or two small packets a ballot.
+
+| weighed, not built | why |
+|---|---|
+| Greeting three others whenever a receipt is late | The board pauses just as sites fail, so every member would |
+| Posting to three others, with no greeting | It saves 60 ms, and gives the board and the servers three copies |
+| Connecting to another server during her review, once the lights show her sealer out | It saves 120 ms for members who are not the slowest |
+
+## A starved cold start
+
+Cold drills on crowded cores served almost nobody. [B2522](bugs/B2522.md) has the cause. These are of 743 members in 25 s, with 13 cold JVMs on four cores, one run each.
+
+| | handshakes a visit | median wait | longest | receipts in the first 45 s |
+|---|---|---|---|---|
+| Before, with other work on those cores for part of the run | 7.8 | 54 s | 79 s | 75 |
+| A light's line counts every slow step, and not only opens | 7.2 | 57 s | 69 s | 50 |
+| Instead, her time starts after her event loop's turns | 3.3 | 31 s | 40 s | 350 |
+
+**Our guess was that slow servers with no line showed no load.** The second row was built for that, and taken out. A trace of one server then showed its arithmetic idle for two thirds of the time, and steps that took under a second. Half of the CPU went to compilers.
+
+The generator still starts every voter on time, and they share its loop equally. So none finishes early. Holding new voters back while its loop is late would mend that.
+
+## The close in a backlog
+
+`close-in-backlog` took 61 s to tell its last member, where the old door took 18 s. [B2523](bugs/B2523.md) has the cause. It now takes CLOSE s.
+
+Four signed lights that say *closed* would spare her the handshake. But she is also told then whether her code had voted, and only a server's look-up gives that.
