@@ -77,6 +77,6 @@ The generator still starts every voter on time, and they share its loop equally.
 
 ## The close in a backlog
 
-`close-in-backlog` took 61 s to tell its last member, where the old door took 18 s. [B2523](bugs/B2523.md) has the cause. It now takes CLOSE s.
+`close-in-backlog` took 61 s to tell its last member, where the old door took 18 s. [B2523](bugs/B2523.md) has the cause. It now takes 14 s.
 
 Four signed lights that say *closed* would spare her the handshake. But she is also told then whether her code had voted, and only a server's look-up gives that.
