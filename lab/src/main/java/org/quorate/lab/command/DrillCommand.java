@@ -20,6 +20,9 @@ import org.quorate.lab.drill.fleet.PlanFolder;
 import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.TerminalReport;
+import org.quorate.lab.drill.soak.EarlierRelease;
+import org.quorate.lab.drill.soak.LongDrill;
+import org.quorate.lab.drill.workload.LongElection;
 import org.quorate.lab.drill.workload.RandomFaults;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.WorkloadFile;
@@ -54,6 +57,7 @@ final class DrillCommand implements Callable<Integer> {
   private static final String OUT = "A folder for the record, the history and the report.";
 
   private static final int MAX_GENERATORS = 256;
+  private static final int MAX_MINUTES = 1200;
 
   @Spec private CommandSpec spec;
 
@@ -117,6 +121,58 @@ final class DrillCommand implements Callable<Integer> {
     String json = DrillJson.pretty(RandomFaults.draw(seed, replicas, rate));
     WorkloadFile.parse(json.getBytes(UTF_8));
     System.out.print(json);
+  }
+
+  @Command(
+      name = "long",
+      description =
+          "Play two days of an election in an hour or so, with faults and amendments, and note the"
+              + " memory, files, threads and disk that each node holds. It needs Linux.",
+      footer = {
+        "%nExample:",
+        "  quorate drill long --upgrade-from ../quorate-0.6.0 --out long-run"
+      })
+  int longRun(
+      @Option(names = "--out", required = true, paramLabel = "DIR", description = OUT) Path folder,
+      @Option(
+              names = "--minutes",
+              defaultValue = "65",
+              paramLabel = "N",
+              description = "From 2 to 1200. Default 65.")
+          int minutes,
+      @Option(
+              names = "--rate",
+              defaultValue = "80",
+              paramLabel = "N",
+              description = "Voters a second at the peak. Default 80.")
+          double rate,
+      @Option(
+              names = "--replicas",
+              defaultValue = "4",
+              paramLabel = "N",
+              description = "Default 4.")
+          int replicas,
+      @Option(
+              names = "--seed",
+              defaultValue = "1",
+              paramLabel = "N",
+              description = "Fixes the voters and the faults. Default 1.")
+          long seed,
+      @Option(
+              names = "--upgrade-from",
+              paramLabel = "DIR",
+              description = "Release 0.6.0, on which the election then begins.")
+          @Nullable Path release)
+      throws IOException, InterruptedException {
+    if (minutes < 2 || minutes > MAX_MINUTES || !(rate >= 1)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--minutes must be from 2 to " + MAX_MINUTES + ", and --rate 1 at least");
+    }
+    WorkloadFile.checkReplicas(replicas);
+    LongElection election = LongElection.draw(seed, replicas, minutes * 60.0, rate);
+    EarlierRelease earlier = release == null ? null : EarlierRelease.at(release);
+    return show(LongDrill.run(election, earlier, folder, System.err), folder);
   }
 
   @Command(

@@ -32,6 +32,12 @@ public final class LocalDrill {
   /** Time for the threads that play the load and the faults to start. */
   private static final long LEAD_MS = 300;
 
+  /** Plays the voters, as {@link GeneratorPool#play} does. */
+  public interface Voters {
+    List<LoadSummary.WithHistory> play(Instant start, Consumer<String> say)
+        throws IOException, InterruptedException;
+  }
+
   private LocalDrill() {}
 
   /**
@@ -80,7 +86,7 @@ public final class LocalDrill {
         if (workload.serverCores() > 0) {
           notes.add("The servers shared " + workload.serverCores() + " cores.");
         }
-        report = play(workload, rig, generators, out, notes, progress::println);
+        report = play(workload, rig, generators, generators::play, out, notes, progress::println);
       }
       if (report.ok()) {
         Folders.delete(work);
@@ -94,14 +100,16 @@ public final class LocalDrill {
       Workload workload, LocalRig rig, Path out, List<String> notes, Consumer<String> lines)
       throws IOException, InterruptedException {
     try (GeneratorPool generators = rig.startGenerators(GeneratorPool.neededFor(workload))) {
-      return play(workload, rig, generators, out, notes, lines);
+      return play(workload, rig, generators, generators::play, out, notes, lines);
     }
   }
 
-  private static Report play(
+  /** The same, with these generators, which {@code voters} starts. */
+  public static Report play(
       Workload workload,
       LocalRig rig,
       GeneratorPool generators,
+      Voters voters,
       Path out,
       List<String> notes,
       Consumer<String> lines)
@@ -130,7 +138,7 @@ public final class LocalDrill {
         Background<Boolean> _ =
             new Background<>("warmed", () -> meter.markWarmed(clock, workload, rig::samples));
         Background<List<LoadSummary.WithHistory>> load =
-            new Background<>("load", () -> generators.play(start, say))) {
+            new Background<>("load", () -> voters.play(start, say))) {
       var officerKey = rig.election().officerKeys().signing();
       return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
           .run(new ThisMachine(rig, load, faults, meter, tracers), out, notes);

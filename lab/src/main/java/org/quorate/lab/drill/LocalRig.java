@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.cluster.Cluster;
 import org.quorate.lab.drill.cluster.Cores;
+import org.quorate.lab.drill.cluster.Jvm;
 import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.report.Histogram;
+import org.quorate.lab.drill.soak.EarlierRelease;
 import org.quorate.lab.drill.time.Milestones;
 import org.quorate.lab.drill.time.Tracer;
 import org.quorate.lab.drill.workload.Workload;
@@ -66,12 +68,30 @@ public final class LocalRig implements AutoCloseable {
   public static LocalRig start(
       Workload workload, List<String> questions, Path work, Path logs, Progress progress)
       throws IOException {
+    return start(workload, questions, work, logs, progress, null);
+  }
+
+  /** The same, all by an earlier release if one is given. */
+  public static LocalRig start(
+      Workload workload,
+      List<String> questions,
+      Path work,
+      Path logs,
+      Progress progress,
+      @Nullable EarlierRelease earlier)
+      throws IOException {
     Cores.Split cores = Cores.split(workload.serverCores());
     PortBlock ports = PortBlock.reserve();
     try {
       Layout layout =
           Layout.withWorkers(workload.replicas(), workload.workers(), ports::nextAddress);
-      layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+      Jvm jvm = Jvm.sharedBy(layout.nodes().size(), cores.servers());
+      if (earlier == null) {
+        layout.createElection(workload, questions, work.resolve(SET_UP), progress);
+      } else {
+        earlier.createElection(layout, workload, work.resolve(SET_UP), logs);
+        jvm = jvm.on(earlier.classPath());
+      }
       Cluster cluster =
           Cluster.start(
               layout.nodes(),
@@ -79,7 +99,8 @@ public final class LocalRig implements AutoCloseable {
               work.resolve(SET_UP),
               work.resolve(DATA),
               logs,
-              cores.servers());
+              cores.servers(),
+              jvm);
       return new LocalRig(ports, layout, cluster, cores, logs, work.resolve(SET_UP));
     } catch (IOException | RuntimeException e) {
       ports.close();
@@ -99,6 +120,11 @@ public final class LocalRig implements AutoCloseable {
 
   public LocalElection election() {
     return election;
+  }
+
+  /** The folder of {@link #election}. */
+  public Path setUp() {
+    return setUp;
   }
 
   public Manifest manifest() {
@@ -132,7 +158,7 @@ public final class LocalRig implements AutoCloseable {
   }
 
   /** Starts this many load generators, which the caller closes. */
-  GeneratorPool startGenerators(int count) throws IOException {
+  public GeneratorPool startGenerators(int count) throws IOException {
     return GeneratorPool.start(count, voterCores, logs);
   }
 

@@ -30,9 +30,22 @@ public final class Cluster implements AutoCloseable {
   public static Cluster start(
       List<NodeSpec> specs, Workload workload, Path election, Path data, Path logs, Cores cores)
       throws IOException {
+    Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()), cores);
+    return start(specs, workload, election, data, logs, cores, jvm);
+  }
+
+  /** The same, in JVMs like this one. */
+  public static Cluster start(
+      List<NodeSpec> specs,
+      Workload workload,
+      Path election,
+      Path data,
+      Path logs,
+      Cores cores,
+      Jvm jvm)
+      throws IOException {
     Files.createDirectories(data);
     Files.createDirectories(logs);
-    Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()), cores);
     Cluster cluster =
         new Cluster(
             specs.stream()
@@ -64,6 +77,20 @@ public final class Cluster implements AutoCloseable {
     for (NodeProcess node : nodes) {
       node.moveTo(workload, election, data.resolve(node.spec().name()));
     }
+  }
+
+  /** Stops every node, and then starts each on this release, with the data that it had. */
+  public void upgrade() throws IOException {
+    for (NodeProcess node : nodes) {
+      node.stopToUpgrade();
+    }
+    for (NodeProcess node : nodes) {
+      node.settle();
+    }
+  }
+
+  public List<NodeProcess> nodes() {
+    return nodes;
   }
 
   /** From now on the nodes have only their cores. Until then they start and warm up on all. */

@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.quorate.lab.drill.time.Pauses;
 
 /** The JVM options of a drill's process: those that the launcher would give it on this machine. */
-public record Jvm(List<String> options) {
+public record Jvm(List<String> options, String classPath) {
+  private static final String OWN_CLASSES = System.getProperty("java.class.path");
+
   /** The launcher's options for its class archive, which nodes take from the drill's own JVM. */
   private static final Pattern INHERITED =
       Pattern.compile("-XX:.?\\w*Shared\\w*(=.*)?|-Xlog:\\S*cds.*");
@@ -44,7 +46,7 @@ public record Jvm(List<String> options) {
 
   private static Jvm ask(String kind, int processes, Cores cores, String more) throws IOException {
     String home = System.getProperty("quorate.home", ".");
-    String firstJar = System.getProperty("java.class.path").split(File.pathSeparator, -1)[0];
+    String firstJar = OWN_CLASSES.split(File.pathSeparator, -1)[0];
     ProcessBuilder shell =
         new ProcessBuilder(cores.confine(List.of("bash", "-c", ASK, home, firstJar, kind)));
     shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
@@ -55,12 +57,23 @@ public record Jvm(List<String> options) {
     if (asked.onExit().join().exitValue() != 0) {
       throw new IOException("the launcher gave no options for the nodes: " + lines);
     }
-    return new Jvm(lines.stream().filter(line -> line.startsWith("-")).toList());
+    return new Jvm(lines.stream().filter(line -> line.startsWith("-")).toList(), OWN_CLASSES);
   }
 
   /** The same, for a process that notes its pauses beside this log. */
   public Jvm pausesBeside(Path log) {
-    return new Jvm(Stream.concat(options.stream(), Stream.of(Pauses.option(log))).toList());
+    return new Jvm(
+        Stream.concat(options.stream(), Stream.of(Pauses.option(log))).toList(), classPath);
+  }
+
+  /** The same, with another release's classes. */
+  public Jvm on(String other) {
+    return new Jvm(options, other);
+  }
+
+  /** The same, with this release's. */
+  Jvm upgraded() {
+    return on(OWN_CLASSES);
   }
 
   /** The command that runs a main class. */
@@ -79,7 +92,7 @@ public record Jvm(List<String> options) {
         .filter(name -> name.startsWith("quorate.") || name.startsWith("org.slf4j.simpleLogger."))
         .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     command.addAll(options);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(List.of("-cp", classPath, main.getName()));
     command.addAll(arguments);
     return command;
   }

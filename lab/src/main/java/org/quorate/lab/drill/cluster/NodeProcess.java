@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.Folders;
@@ -25,8 +26,9 @@ import org.quorate.lab.drill.workload.Workload;
 
 /** One node's JVM. Its state follows from the faults in force, so faults may overlap freely. */
 public final class NodeProcess {
+  private static final Duration STARTING = Duration.ofSeconds(15);
+
   private final NodeSpec spec;
-  private final List<String> command;
   private final Path log;
   private final List<Fault> inForce = new ArrayList<>();
 
@@ -35,12 +37,14 @@ public final class NodeProcess {
 
   private final Map<Long, Sample> samples = new LinkedHashMap<>();
   private final List<Crash> crashes = new ArrayList<>();
+  private Jvm jvm;
   private Workload workload;
   private Path election;
   private Path data;
   private @Nullable Process process;
   private @Nullable Pause pause;
   private Cores cores = Cores.ANY;
+  private long startedAt;
   private boolean retired;
   private long clockAheadMs;
 
@@ -53,9 +57,7 @@ public final class NodeProcess {
     this.election = election;
     this.data = data;
     this.log = log;
-    this.command =
-        jvm.pausesBeside(log)
-            .command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
+    this.jvm = jvm.pausesBeside(log);
   }
 
   public NodeSpec spec() {
@@ -64,6 +66,22 @@ public final class NodeProcess {
 
   public synchronized Path data() {
     return data;
+  }
+
+  /** Its process, if that has been running for a while and no fault is in force. */
+  public synchronized OptionalLong undisturbedPid() {
+    return process != null
+            && inForce.isEmpty()
+            && System.nanoTime() - startedAt > STARTING.toNanos()
+        ? OptionalLong.of(process.pid())
+        : OptionalLong.empty();
+  }
+
+  /** Kills it. It will start again on this release. */
+  synchronized void stopToUpgrade() throws IOException {
+    noticeCrash();
+    kill();
+    jvm = jvm.upgraded();
   }
 
   /** Has the same JVM stop its node and start one of another election. */
@@ -131,11 +149,14 @@ public final class NodeProcess {
       return;
     }
     if (process == null) {
+      List<String> command =
+          jvm.command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
       process =
           new ProcessBuilder(cores.confine(command))
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
               .start();
+      startedAt = System.nanoTime();
     }
     instruct(process.getOutputStream());
     boolean paused = inForce.stream().anyMatch(fault -> fault.kind() == Kind.PAUSE);

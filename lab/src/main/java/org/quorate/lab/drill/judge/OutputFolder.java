@@ -19,6 +19,9 @@ public final class OutputFolder implements AutoCloseable {
           "logs",
           "cluster",
           "history.jsonl",
+          "resources.csv",
+          "resources.md",
+          "long-workload.json",
           "report.json",
           "report.html");
 

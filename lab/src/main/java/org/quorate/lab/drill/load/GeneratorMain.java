@@ -41,7 +41,7 @@ public final class GeneratorMain {
   private static final Duration COUNT_EVERY = Duration.ofMillis(250);
 
   /** One generator's part in the election that {@link LocalElection} made in this folder. */
-  record Part(Workload workload, String election, int share, int shares) {
+  record Part(Workload workload, String election, int share, int shares, double fromS) {
     Path summaryFile() {
       return Path.of(election).resolveSibling("load-" + share + ".json");
     }
@@ -88,6 +88,7 @@ public final class GeneratorMain {
             part.share(),
             part.shares(),
             new LightReader(manifest, RecordSource.folder(lights), System::nanoTime))) {
+      generator.leaveOutFirst(part.fromS());
       generator.warmUp();
       var _ = lines.take();
       generator.connect();

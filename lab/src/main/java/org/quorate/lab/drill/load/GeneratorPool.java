@@ -43,6 +43,7 @@ public final class GeneratorPool implements AutoCloseable {
   private static final int PROGRESS_EVERY_S = 5;
 
   private final List<Child> children = new ArrayList<>();
+  private double fromS;
 
   private GeneratorPool() {}
 
@@ -85,12 +86,18 @@ public final class GeneratorPool implements AutoCloseable {
     }
   }
 
+  /** Another plays those who come in so many seconds. Call it before {@link #prepare}. */
+  public void leaveOutFirst(double seconds) {
+    fromS = seconds;
+  }
+
   /** Has them draw their shares and warm up, and returns at once. */
   public void prepare(Workload workload, Path election) throws IOException {
     for (int i = 0; i < children.size(); i++) {
       children
           .get(i)
-          .prepare(new GeneratorMain.Part(workload, election.toString(), i + 1, children.size()));
+          .prepare(
+              new GeneratorMain.Part(workload, election.toString(), i + 1, children.size(), fromS));
     }
   }
 

@@ -127,6 +127,11 @@ public final class LoadGenerator implements Load {
             .toList();
   }
 
+  /** Another generator plays those who come in so many seconds. */
+  void leaveOutFirst(double seconds) {
+    arrivals.removeIf(arrival -> arrival.atMicros() < seconds * 1e6);
+  }
+
   /** Gets the code compiled. Nothing that it computes is of use to any voter. */
   public void warmUp() {
     Group.warmUp();

@@ -3,9 +3,12 @@ package org.quorate.lab.drill.load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.history.AttemptRecord;
@@ -40,6 +43,25 @@ public record LoadSummary(
     public static WithHistory read(Path summaryFile, Path historyFile) throws IOException {
       return new WithHistory(
           DrillJson.read(summaryFile, LoadSummary.class), HistoryFile.read(historyFile));
+    }
+
+    /** With the attempts, heads and receipts of one that played earlier in the same election. */
+    public WithHistory after(WithHistory earlier) {
+      Set<SeenHead> heads = new HashSet<>(earlier.summary.heads);
+      heads.addAll(summary.heads);
+      Map<Long, String> receipts = new HashMap<>(earlier.summary.receipts);
+      receipts.putAll(summary.receipts);
+      return new WithHistory(
+          new LoadSummary(
+              earlier.summary.scheduled + summary.scheduled,
+              heads,
+              receipts,
+              summary.counters,
+              summary.steps,
+              summary.usage,
+              summary.lateMs,
+              summary.shortages),
+          Stream.concat(earlier.history.stream(), history.stream()).toList());
     }
 
     public void write(Path summaryFile, Path historyFile) throws IOException {

@@ -29,6 +29,9 @@ public final class RandomFaults {
   private static final int QUESTIONS = 18;
   private static final int LYING_AUTHORITIES = Workload.THRESHOLD - 1;
 
+  /** Of a fault in a long run. */
+  private static final double LONGEST_S = 15;
+
   private final SplittableRandom random;
   private final int replicas;
   private final List<Target> untrusted;
@@ -42,6 +45,36 @@ public final class RandomFaults {
 
   public static Workload draw(long seed, int replicas, double perSecond) {
     return new RandomFaults(seed, replicas).workload(seed, perSecond);
+  }
+
+  /**
+   * For a long run: a fault every minute or so. Only f replicas and three authorities lie, are
+   * killed or lose data, so the other processes last long enough to show a leak.
+   */
+  static List<Fault> spread(long seed, int replicas, double fromS, double toS) {
+    return new RandomFaults(seed, replicas).spread(fromS, toS);
+  }
+
+  private List<Fault> spread(double fromS, double toS) {
+    List<Target> frail = new ArrayList<>(untrusted);
+    frail.addAll(some(Role.AUTHORITY, LYING_AUTHORITIES));
+    double gap = Math.clamp((toS - fromS) / 8, LONGEST_S, 60);
+    for (double at = fromS + gap; at < toS - LONGEST_S; at += gap * between(1, 1.5)) {
+      double seconds = between(2, LONGEST_S);
+      Target node = pick(frail);
+      switch (random.nextInt(5)) {
+        case 0 -> add(at, Kind.KILL, node, seconds);
+        case 1 -> add(at, pick(List.of(Kind.WIPE, Kind.ROLLBACK)), node, seconds);
+        case 2 -> lie(at, node, node.isAuthority() ? Lie.STALL : Lie.CENSOR, seconds);
+        default -> {
+          Role role = pick(List.of(Role.REPLICA, Role.AUTHORITY));
+          for (Target any : some(role, random.nextInt(1, role.count(replicas) / 2 + 2))) {
+            add(at, pick(List.of(Kind.PAUSE, Kind.ISOLATE)), any, seconds);
+          }
+        }
+      }
+    }
+    return faults;
   }
 
   private Workload workload(long seed, double perSecond) {
