@@ -157,6 +157,7 @@ final class LeanConnection implements FarSocket.Listener {
     codec = made;
     out().raw(PREFACE);
     calls.forEach(call -> write(call, made));
+    flush(); // Now, so that it shares a packet with the handshake's end, as the real client's does.
   }
 
   @Override

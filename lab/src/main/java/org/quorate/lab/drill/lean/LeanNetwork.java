@@ -49,11 +49,6 @@ public final class LeanNetwork implements AutoCloseable {
     return handshakes.sum();
   }
 
-  /** Whether so many files are taken that those who have begun need the rest. */
-  public boolean isCrowded() {
-    return files.availablePermits() < sockets / 3;
-  }
-
   /** The most sockets that it has had at once. */
   public long mostOpen() {
     return mostOpen.get();

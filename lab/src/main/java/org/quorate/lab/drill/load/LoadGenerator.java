@@ -48,9 +48,7 @@ public final class LoadGenerator implements Load {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  /**
-   * This many voters a second take a fifth of a core, so a loop has room for several times that.
-   */
+  /** This many voters a second take a sixth of a core, so a loop has room for several times that. */
   private static final double PER_S_FOR_A_LOOP = 100;
 
   /** Waking costs a virtual machine more than most of a voter's steps do. */
@@ -58,11 +56,8 @@ public final class LoadGenerator implements Load {
 
   private static final double PER_S_FOR_A_REAL_LOOP = 20;
 
-  /** The voters of so long a time are got ready together, before the first of them comes. */
-  private static final long SLICE_MICROS = 500_000;
-
-  /** A generator that has fallen behind lets in no more than this many at once. */
-  private static final int MOST_COMING = 1000;
+  /** No voter comes while this part of the files is open. Those who have come need the rest. */
+  private static final double CROWDED_FILES = 0.6;
 
   /** Of the heap. A waiting voter took 37 KB, and the collector needs room too. */
   private static final int BYTES_FOR_A_VOTER = 100_000;
@@ -82,6 +77,7 @@ public final class LoadGenerator implements Load {
   private final VotingClient client;
   private final OpenDevice standIn;
   private final List<Network> booths;
+  private final long filesEach = GeneratorPool.filesEach();
   private final UsageMeter meter = new UsageMeter();
 
   /** The voters who are ready, and have not come yet. */
@@ -214,26 +210,23 @@ public final class LoadGenerator implements Load {
                     .get(arrival.booth());
     long lastCastMs = arrivals.stream().mapToLong(Arrival::castMicros).max().orElse(0) / 1000;
     Patience patience = Patience.of(workload, lastCastMs);
-    clock.sleepUntil(-SLICE_MICROS / 1e6);
+    clock.sleepUntil(-ArrivalQueue.SLICE_MICROS / 1e6);
     meter.add(sample());
     meter.loadBegins();
-    int next = 0;
+    ArrivalQueue queue = new ArrivalQueue(arrivals);
     long sentMs = 0;
-    while (next < arrivals.size() || coming.get() > 0 || recorder.waiting() > 0) {
+    while (queue.left() > 0 || coming.get() > 0 || recorder.waiting() > 0) {
       if (clock.millis() >= sentMs + Patience.MINUTE_MS
           && patience.hasRunOut(clock.millis(), recorder.lastEndedMs(), recorder::earliestCastMs)) {
-        long left = recorder.waiting() + arrivals.size() - next;
+        long left = recorder.waiting() + queue.left();
         say.accept("giving up on " + left + " attempts with no answer");
         break;
       }
-      List<Arrival> slice = slice(next, clock.millis() * 1000L, recorder.waiting());
+      List<Arrival> slice = queue.take(clock.millis() * 1000L, room(recorder, shortages));
       send(slice, devices, visitors, lateness);
-      next += slice.size();
       sentMs = slice.isEmpty() ? sentMs : clock.millis();
       ticker.tick();
-      if (slice.size() < MOST_COMING) {
-        Thread.sleep(POLL);
-      }
+      Thread.sleep(POLL);
     }
     List<AttemptRecord> history = recorder.finish();
     meter.add(sample());
@@ -256,25 +249,13 @@ public final class LoadGenerator implements Load {
         history);
   }
 
-  /**
-   * The next voters to get ready, if it is time. With too few files or too little memory there are
-   * none. They then come late, in order, and their waits count from when they were due.
-   */
-  private List<Arrival> slice(int from, long nowMicros, long waiting) {
-    long room =
-        Math.min(
-            MOST_COMING,
-            Runtime.getRuntime().maxMemory() / BYTES_FOR_A_VOTER - waiting - coming.get());
-    boolean isTime =
-        from < arrivals.size() && arrivals.get(from).atMicros() < nowMicros + SLICE_MICROS;
-    int to = from;
-    while (isTime
-        && !lean.isCrowded()
-        && to < Math.min(arrivals.size(), from + room)
-        && arrivals.get(to).atMicros() < nowMicros + 2 * SLICE_MICROS) {
-      to++;
-    }
-    return arrivals.subList(from, to);
+  /** How many more voters may come in this turn. */
+  private long room(HistoryRecorder recorder, Shortages shortages) {
+    long byHeap =
+        Runtime.getRuntime().maxMemory() / BYTES_FOR_A_VOTER - recorder.waiting() - coming.get();
+    // Files are counted less often, so each turn has a part of those that were spare then.
+    double spare = (CROWDED_FILES - shortages.filesOpen()) * filesEach;
+    return atHome() ? Math.min(byHeap, (long) spare / Shortages.EVERY.dividedBy(POLL)) : byHeap;
   }
 
   /** Each starts on her own loop when she is due. */
@@ -331,7 +312,7 @@ public final class LoadGenerator implements Load {
     return (int)
         Math.min(
             Integer.MAX_VALUE,
-            VOTERS_FILES * (1 - workload.realPart()) * GeneratorPool.filesEach());
+            VOTERS_FILES * (1 - workload.realPart()) * filesEach);
   }
 
   /** The median time of a request to the authorities, which a page learns while it loads. */

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * and not for the servers, and the report must say so.
  */
 final class Shortages {
-  private static final Duration EVERY = Duration.ofSeconds(1);
+  static final Duration EVERY = Duration.ofSeconds(1);
 
   /** A resource is short from this part of it on. */
   private static final double SHORT = 0.9;
@@ -31,6 +31,7 @@ final class Shortages {
   private final Tally files = new Tally("files: it had over 90% of its limit open");
   private final Tally memory = new Tally("memory: collecting garbage took over 20% of its time");
   private long collectedMs;
+  private volatile double filesOpen;
 
   Shortages(String generator) {
     this(generator, Shortages::read);
@@ -52,10 +53,16 @@ final class Shortages {
 
   synchronized void takeReading() {
     Reading now = meter.get();
+    filesOpen = now.files();
     cpu.count(now.cpu() > SHORT);
     files.count(now.files() > SHORT);
     memory.count(now.collectingMs() - collectedMs > COLLECTING * EVERY.toMillis());
     collectedMs = now.collectingMs();
+  }
+
+  /** The part of its files that was open at the last reading. */
+  double filesOpen() {
+    return filesOpen;
   }
 
   /** A sentence for each shortage. */

@@ -23,7 +23,9 @@ public record LongElection(Workload workload, double pauseS) {
   private static final double[][] LAST_DAY = {{0.1, 0.4}, {0.1, 0.3}, {0.12, 1}, {0.08, 1}};
 
   /** The last voters finish in it, and then every node starts again. */
-  private static final double PAUSE_S = 45;
+  private static final double PAUSE = 0.04;
+
+  private static final double LEAST_PAUSE_S = 45;
 
   private static final int QUESTIONS = 18;
 
@@ -31,7 +33,8 @@ public record LongElection(Workload workload, double pauseS) {
   public static LongElection draw(long seed, int replicas, double seconds, double peakPerS) {
     List<Phase> phases = curve(MORNING, seconds, peakPerS);
     double pauseS = phases.stream().mapToDouble(Phase::seconds).sum();
-    phases.add(new Phase(PAUSE_S, 0, 0));
+    double backS = pauseS + Math.max(LEAST_PAUSE_S, Math.round(PAUSE * seconds));
+    phases.add(new Phase(backS - pauseS, 0, 0));
     phases.addAll(curve(DAY, seconds, peakPerS));
     phases.add(new Phase(Math.round(NIGHT * seconds), 0, 0));
     phases.addAll(curve(LAST_DAY, seconds, peakPerS));
@@ -58,7 +61,7 @@ public record LongElection(Workload workload, double pauseS) {
                 entry("lost_reply_share", 0.002),
                 entry("reload_share", 0.2),
                 entry("amend_share", 0.005),
-                entry("faults", RandomFaults.spread(seed, replicas, pauseS + PAUSE_S, endS)))),
+                entry("faults", RandomFaults.spread(seed, replicas, backS, endS)))),
         pauseS);
   }
 

@@ -1,0 +1,23 @@
+package org.quorate.lab.drill.load;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.time.Instant;
+import org.quorate.lab.drill.LoadClock;
+
+class LatenessTest {
+
+  @Test
+  void aStallShowsInEverySecondThatItLasted() {
+    Lateness lateness = new Lateness(new LoadClock(Instant.EPOCH));
+    lateness.note(100_000, 107);
+    lateness.note(1_500_000, 3_200);
+    lateness.note(3_100_000, 3_201);
+    lateness.note(5_000_000, 5_004);
+    assertEquals(List.of(7, 500, 1500, 1700, 0, 4), lateness.bySecond());
+  }
+}
