@@ -1,6 +1,7 @@
 package org.quorate.protocol.masking;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
@@ -103,6 +104,11 @@ public final class AuthoritySecrets implements AuthoritySigner {
   }
 
   @Override
+  public List<byte[]> signAll(Label label, List<byte[]> statements) {
+    return List.of(signing.signAll(label.text(), statements));
+  }
+
+  @Override
   public byte[] signRepeatably(Label label, byte[] statement) {
     return signing.signRepeatably(label.text(), statement);
   }
@@ -133,10 +139,6 @@ public final class AuthoritySecrets implements AuthoritySigner {
   public Scalar escrow(byte[] definitionHash, int authority) {
     return Hashes.scalar(
         Label.ESCROW_KEY.begin().raw(definitionHash).u8(authority).raw(standby().encode()));
-  }
-
-  SigningKey signing() {
-    return signing;
   }
 
   /** x_j. */
