@@ -28,6 +28,10 @@ public record Jvm(List<String> options, String classPath) {
         printf '%s\\n' "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${quick_start[@]}" "${jvm_options[@]}"
       """;
 
+  Jvm(List<String> options) {
+    this(options, OWN_CLASSES);
+  }
+
   /** For each of this many nodes. QUORATE_NODE_OPTS adds options, such as a profiler. */
   public static Jvm sharedBy(int processes, Cores cores) throws IOException {
     return ask("node", processes, cores, System.getenv().getOrDefault("QUORATE_NODE_OPTS", ""));
@@ -57,7 +61,7 @@ public record Jvm(List<String> options, String classPath) {
     if (asked.onExit().join().exitValue() != 0) {
       throw new IOException("the launcher gave no options for the nodes: " + lines);
     }
-    return new Jvm(lines.stream().filter(line -> line.startsWith("-")).toList(), OWN_CLASSES);
+    return new Jvm(lines.stream().filter(line -> line.startsWith("-")).toList());
   }
 
   /** The same, for a process that notes its pauses beside this log. */

@@ -48,7 +48,9 @@ public final class LoadGenerator implements Load {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** This many voters a second take a sixth of a core, so a loop has room for several times that. */
+  /**
+   * This many voters a second take a sixth of a core, so a loop has room for several times that.
+   */
   private static final double PER_S_FOR_A_LOOP = 100;
 
   /** Waking costs a virtual machine more than most of a voter's steps do. */
@@ -310,10 +312,7 @@ public final class LoadGenerator implements Load {
   }
 
   private int leanSockets() {
-    return (int)
-        Math.min(
-            Integer.MAX_VALUE,
-            VOTERS_FILES * (1 - workload.realPart()) * filesEach);
+    return (int) Math.min(Integer.MAX_VALUE, VOTERS_FILES * (1 - workload.realPart()) * filesEach);
   }
 
   /** The median time of a request to the authorities, which a page learns while it loads. */

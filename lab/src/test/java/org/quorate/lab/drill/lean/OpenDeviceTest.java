@@ -2,15 +2,14 @@ package org.quorate.lab.drill.lean;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.lab.fixture.LocalElection;
 import org.quorate.boardclient.reading.Proven;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;

@@ -1,12 +1,10 @@
 package org.quorate.lab.drill.load;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.quorate.lab.drill.LoadClock;
 
 class LatenessTest {

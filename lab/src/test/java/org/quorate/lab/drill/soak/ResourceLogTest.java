@@ -1,11 +1,9 @@
 package org.quorate.lab.drill.soak;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.Test;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ResourceLogTest {
 
@@ -18,7 +16,8 @@ class ResourceLogTest {
   void growthIsOfTheLaterHalfOfTheLatestProcess() {
     String table =
         ResourceLog.growth(
-            List.of(row(5, 1, 0, 99), row(10, 2, 0, 9), row(20, 2, 1024, 20), row(30, 2, 2048, 21)));
+            List.of(
+                row(5, 1, 0, 99), row(10, 2, 0, 9), row(20, 2, 1024, 20), row(30, 2, 2048, 21)));
     assertEquals(
         "| replica-1 | 10; 20; 30 | 0; 1024; 2048 | 9; 20; 21 (1024) | 50; 50; 50 (0) | 90; 90; 90"
             + " | 40; 40; 40 | 0; 4; 8 (4096) |",

@@ -1,13 +1,11 @@
 package org.quorate.lab.drill.time;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.workload.Schedule;
 
@@ -25,8 +23,14 @@ class GeneratorLagTest {
 
   private static AttemptRecord voter(int member, int castMs, int waitMs) {
     return new AttemptRecord(
-        member, AttemptRecord.Kind.FIRST, "1", castMs, castMs, castMs + waitMs,
-        AttemptRecord.Outcome.RECEIPT, (long) member);
+        member,
+        AttemptRecord.Kind.FIRST,
+        "1",
+        castMs,
+        castMs,
+        castMs + waitMs,
+        AttemptRecord.Outcome.RECEIPT,
+        (long) member);
   }
 
   @Test

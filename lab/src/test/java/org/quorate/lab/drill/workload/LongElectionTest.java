@@ -1,12 +1,11 @@
 package org.quorate.lab.drill.workload;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class LongElectionTest {
 
@@ -15,7 +14,10 @@ class LongElectionTest {
   void theMorningIsTheBeginningOfTheWholeSchedule() {
     LongElection election = LongElection.draw(3, 4, 600, 30);
     assertEquals(
-        who(Schedule.draw(election.workload(), 1, 1).stream().filter(one -> one.atMicros() < election.pauseS() * 1e6).toList()),
+        who(
+            Schedule.draw(election.workload(), 1, 1).stream()
+                .filter(one -> one.atMicros() < election.pauseS() * 1e6)
+                .toList()),
         who(Schedule.draw(election.morning(), 1, 1)));
   }
 
