@@ -61,6 +61,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
 | [desk-for-many-votes](desk-for-many-votes.md) | One sign-in and one site port for all of an organiser's votes, resting, and a trial in a browser |
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
+| [awake-votes](awake-votes.md) | Which of a host's votes run, and why a stranger cannot wake them all |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
 | [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |
 | [second-handshakes](second-handshakes.md) | Why members tried four servers with three sites down, the wait when a sealer dies, and a starved cold start |
@@ -104,7 +105,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [board-data-path](board-data-path.md) | How ballots reach the log, and what a worker keeps and refuses |
 | [who-verifies](who-verifies.md) | Every replica verifying, against f + 1 of them |
 | [four-organisations-vouch](four-organisations-vouch.md) | Why counters may skip what four authorities' own replicas have verified; square roots from the origin; what verifying still costs |
-| [counters-on-idle-cores](counters-on-idle-cores.md) | Why a nice counter still delays the replica beside it, and the idle policy does not |
+| [counters-on-idle-cores](counters-on-idle-cores.md) | Why a nice counter still delays the replica beside it, and the idle policy does not; reading from its own replica |
 | [second-review-of-casting](second-review-of-casting.md) | A review of hidden seeds, halves, kits, roots, vouching, the standing service and the changed fault tests |
 | [batch-size-against-wait](batch-size-against-wait.md) | A common beat and a rota, for large batches with short waits |
 | [overlapping-rounds](overlapping-rounds.md) | Early proposals, stand-in leaders and acks for leaders, for replicas that are far apart |
@@ -203,6 +204,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [doubling-under-load](doubling-under-load.md) | Added servers take their share, but cold ones make members wait |
 | [earlier-figures](earlier-figures.md) | Figures of earlier releases that were not measured again |
 | [a-thousand-machines](a-thousand-machines.md) | Whether eight times the small machines add up, and why a thousand were not run |
+| [thousand-machines-again](thousand-machines-again.md) | What small machines carry with the new front door, the board at 30,000 a second, and what grows with the machines |
 | [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 
 ## Structure and checks
