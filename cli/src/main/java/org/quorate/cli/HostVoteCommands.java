@@ -78,13 +78,15 @@ final class HostVoteCommands {
     }
 
     private static Instant asked(VoteFolder vote) throws IOException {
+      String now = DisplayText.time(vote.closes(), vote.request().sketch().zone());
       ExtensionCall call =
           vote.extension()
               .waiting(Instant.now())
               .orElseThrow(
                   () ->
                       new IllegalStateException(
-                          "no later close waits for you in that vote. To sign one unasked, give --closes."));
+                          "it closes on %s, and no later close waits for you. To sign one unasked, give --closes."
+                              .formatted(now)));
       if (!call.reason().isEmpty()) {
         System.out.println("The organiser says: " + call.reason());
       }

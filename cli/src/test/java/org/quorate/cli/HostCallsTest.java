@@ -113,6 +113,7 @@ class HostCallsTest {
       Eventually.sees(name + " to note it", () -> at(name, vote).closes(), wish.closes()::equals);
     }
     assertEquals(vote.request().erases().plus(Duration.ofDays(5)), at("West", vote).ending().day());
+    assertHolds("no later close waits", all.at("West", 1, "extend", vote.shortId(), "--yes"));
     all.ahead = Duration.ofDays(4);
     vote.cast(0, vote.code(1), "no");
   }

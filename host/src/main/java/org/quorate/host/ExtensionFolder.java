@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.boardclient.addresses.Directory;
@@ -108,9 +109,12 @@ public final class ExtensionFolder {
     try (Network own = Directory.open(HttpNetwork.node(keys.tls(), 1), manifest, vote.election)) {
       LaterClose later =
           new LaterClose(vote.election, vote.authorityKeys, keys, own, clock, REPLY_TIME);
-      // If others have moved it already, her signature still tells the organiser that she agrees.
-      var _ = later.check(closes);
-      return later.sign(closes, _ -> {});
+      return later.check(closes)
+          ? later.sign(closes, _ -> {})
+          : Stream.concat(
+                  Stream.of("The deadline is " + later.text(closes) + " already."),
+                  later.replaceHold(closes).stream())
+              .toList();
     }
   }
 }
