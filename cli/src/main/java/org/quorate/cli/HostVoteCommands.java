@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 final class HostVoteCommands {
   private HostVoteCommands() {}
 
-  private abstract static class OnVote implements Callable<Integer> {
+  abstract static class OnVote implements Callable<Integer> {
     @Parameters(paramLabel = "VOTE", description = "Its id, from `quorate host status`.")
     private String id;
 

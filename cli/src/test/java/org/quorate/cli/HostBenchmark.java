@@ -334,7 +334,7 @@ final class HostBenchmark {
             MemberList.of(Files.writeString(own.resolve("members.csv"), list)),
             own.resolve("secret"),
             own.resolve("officer.key"));
-    Manifest manifest = HostedSetUp.run(papers, key, Operator.AGREEING, _ -> {}, _ -> {});
+    var _ = HostedSetUp.run(papers, key, Operator.AGREEING, _ -> {}, _ -> {});
     new Registrar(papers.members(), papers.election(), papers.secret(), Progress.NONE)
         .issueCodes(URI.create("https://vote.example.org/"), own.resolve("codes.csv"));
     return Vote.in(own);
