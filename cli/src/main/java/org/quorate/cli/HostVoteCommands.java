@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 final class HostVoteCommands {
   private HostVoteCommands() {}
 
-  private abstract static class OnVote implements Callable<Integer> {
+  abstract static class OnVote implements Callable<Integer> {
     @Parameters(paramLabel = "VOTE", description = "Its id, from `quorate host status`.")
     private String id;
 
@@ -78,13 +78,15 @@ final class HostVoteCommands {
     }
 
     private static Instant asked(VoteFolder vote) throws IOException {
+      String now = DisplayText.time(vote.closes(), vote.request().sketch().zone());
       ExtensionCall call =
           vote.extension()
               .waiting(Instant.now())
               .orElseThrow(
                   () ->
                       new IllegalStateException(
-                          "no later close waits for you in that vote. To sign one unasked, give --closes."));
+                          "it closes on %s, and no later close waits for you. To sign one unasked, give --closes."
+                              .formatted(now)));
       if (!call.reason().isEmpty()) {
         System.out.println("The organiser says: " + call.reason());
       }
