@@ -37,6 +37,8 @@ public final class MlKem {
   /** Compiling the lanes costs as much as thousands of keys, so a quiet process never does. */
   private static final int KEYS_BEFORE_WARM_UP = 1_000;
 
+  private static final int KEYS_BEFORE_RETRY = 50_000;
+
   private static final AtomicLong KEYS = new AtomicLong();
   private static volatile @Nullable ThreadLocal<VectorKem> lanes;
 
@@ -93,9 +95,12 @@ public final class MlKem {
     return encapsulateAll(ready == null ? null : ready.get(), keys, messages);
   }
 
+  /** A small, cold machine's compiler may have too long a queue, so it tries again later. */
   private static void warmUp() {
     if (VectorBackend.compile(VectorKem.kernels())) {
       lanes = ThreadLocal.withInitial(VectorKem::new);
+    } else {
+      KEYS.set(-KEYS_BEFORE_RETRY);
     }
   }
 

@@ -2,6 +2,7 @@ package org.quorate.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ public final class Schnorr {
       }
     }
     @Nullable Point[] commitments = Point.decodePacked(packed, roots);
+    Scalar[] challenges = hashToScalars(claims.stream().map(Schnorr::challengeInput).toList());
     @Nullable Equation[] equations = new Equation[claims.size()];
     for (int i = 0; i < equations.length; i++) {
       Claim claim = claims.get(i);
@@ -84,8 +86,7 @@ public final class Schnorr {
       if (commitment != null && !isAllZero(packed, i * Point.BYTES)) {
         Scalar response = Scalar.decodeOrNull(claim.signature, Point.BYTES);
         if (response != null) {
-          Scalar challenge = challenge(claim.signature, claim.key, claim.label, claim.message);
-          equations[i] = new Equation(claim.key, commitment, challenge, response);
+          equations[i] = new Equation(claim.key, commitment, challenges[i], response);
         }
       }
     }
@@ -125,24 +126,28 @@ public final class Schnorr {
     return Arrays.equals(packed, offset, offset + Point.BYTES, identity, 0, Point.BYTES);
   }
 
-  /** Returns c. Only the first half of {@code signature}, which is R, is read. */
-  static Scalar challenge(byte[] signature, VerifyingKey key, String label, byte[] message) {
-    MessageDigest hash = sha512();
-    hash.update(CHALLENGE);
-    hash.update(signature, 0, Point.BYTES);
-    hash.update(key.encode());
-    return finish(hash, label, message);
+  /** What c is the hash of. Only the first half of the signature, which is R, is read. */
+  static byte[] challengeInput(Claim claim) {
+    byte[] commitment = Arrays.copyOf(claim.signature, Point.BYTES);
+    return input(CHALLENGE, commitment, claim.key.encode(), claim.label, claim.message);
   }
 
-  /** Hashes the labelled message after whatever {@code hash} holds, and reduces the result. */
-  static Scalar finish(MessageDigest hash, String label, byte[] message) {
+  /** Joins a hash's name, its two fields and the labelled message. */
+  static byte[] input(byte[] name, byte[] first, byte[] second, String label, byte[] message) {
     byte[] text = label.getBytes(UTF_8);
     if (text.length > MAX_LABEL_BYTES) {
       throw new IllegalArgumentException("a label is at most " + MAX_LABEL_BYTES + " bytes");
     }
-    hash.update((byte) text.length);
-    hash.update(text);
-    return Scalar.reduceWide(hash.digest(message));
+    int length = name.length + first.length + second.length + 1 + text.length + message.length;
+    ByteBuffer input = ByteBuffer.allocate(length).put(name).put(first).put(second);
+    return input.put((byte) text.length).put(text).put(message).array();
+  }
+
+  static Scalar[] hashToScalars(List<byte[]> inputs) {
+    byte[][] hashes = Sha512.hashAll(inputs);
+    Scalar[] scalars = new Scalar[hashes.length];
+    Arrays.setAll(scalars, i -> Scalar.reduceWide(hashes[i]));
+    return scalars;
   }
 
   /** Returns this thread's SHA-512, empty. */

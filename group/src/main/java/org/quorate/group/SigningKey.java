@@ -2,9 +2,10 @@ package org.quorate.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A {@link Schnorr} secret key. Immutable and thread-safe. It signs in constant time and never
@@ -84,8 +85,7 @@ public final class SigningKey {
   /** The same, with one signature for each 32-byte mark. Only the key's holder can tell which. */
   public byte[] signRepeatably(String label, byte[] message, byte[] mark) {
     Lengths.same(NONCE_ENTROPY_BYTES, mark.length);
-    Scalar nonce = nonce(mark, label, message);
-    return signature(nonce, encodedMultiplesOfBase(new Scalar[] {nonce})[0], label, message);
+    return signAll(List.of(this), label, List.of(message), () -> mark)[0];
   }
 
   /** As {@link #sign} for each message, several times faster. */
@@ -95,33 +95,31 @@ public final class SigningKey {
 
   /** Signs each message with the key at the same index. */
   public static byte[][] signAll(List<SigningKey> keys, String label, List<byte[]> messages) {
+    return signAll(keys, label, messages, () -> Entropy.bytes(NONCE_ENTROPY_BYTES));
+  }
+
+  private static byte[][] signAll(
+      List<SigningKey> keys, String label, List<byte[]> messages, Supplier<byte[]> entropy) {
     Lengths.same(keys.size(), messages.size());
-    Scalar[] nonces = new Scalar[messages.size()];
-    for (int i = 0; i < nonces.length; i++) {
-      nonces[i] = keys.get(i).nonce(Entropy.bytes(NONCE_ENTROPY_BYTES), label, messages.get(i));
+    List<byte[]> inputs = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      byte[] secret = keys.get(i).secret.encode();
+      inputs.add(Schnorr.input(NONCE, entropy.get(), secret, label, messages.get(i)));
     }
+    Scalar[] nonces = Schnorr.hashToScalars(inputs);
     Point[] commitments = encodedMultiplesOfBase(nonces);
-    byte[][] signatures = new byte[nonces.length][];
+    byte[][] signatures = new byte[nonces.length][Schnorr.SIGNATURE_BYTES];
     for (int i = 0; i < nonces.length; i++) {
-      signatures[i] = keys.get(i).signature(nonces[i], commitments[i], label, messages.get(i));
+      commitments[i].encode(signatures[i], 0);
+      var claim =
+          new Schnorr.Claim(keys.get(i).verifyingKey, label, messages.get(i), signatures[i]);
+      inputs.set(i, Schnorr.challengeInput(claim));
+    }
+    Scalar[] challenges = Schnorr.hashToScalars(inputs);
+    for (int i = 0; i < nonces.length; i++) {
+      challenges[i].multiplyAdd(keys.get(i).secret, nonces[i]).encode(signatures[i], Point.BYTES);
     }
     return signatures;
-  }
-
-  private byte[] signature(Scalar nonce, Point commitment, String label, byte[] message) {
-    byte[] signature = new byte[Schnorr.SIGNATURE_BYTES];
-    commitment.encode(signature, 0);
-    Scalar challenge = Schnorr.challenge(signature, verifyingKey, label, message);
-    challenge.multiplyAdd(secret, nonce).encode(signature, Point.BYTES);
-    return signature;
-  }
-
-  private Scalar nonce(byte[] entropy, String label, byte[] message) {
-    MessageDigest hash = Schnorr.sha512();
-    hash.update(NONCE);
-    hash.update(entropy);
-    hash.update(secret.encode());
-    return Schnorr.finish(hash, label, message);
   }
 
   private static Point[] encodedMultiplesOfBase(Scalar[] scalars) {

@@ -78,7 +78,7 @@ final class VectorBackend {
     return thread.getCurrentThreadAllocatedBytes() == before;
   }
 
-  /** Returns a call of every method that uses the Vector API. */
+  /** Returns a call of every method that uses the Vector API, but for ML-KEM's. */
   private static <E> List<Runnable> kernels(Backend<E> backend) {
     Field<E> field = backend.field;
     E a = backend.d;
@@ -88,7 +88,10 @@ final class VectorBackend {
     long[] bits = new long[field.lanes];
     E even = field.createWeights();
     E odd = field.createWeights();
+    VectorSha512 hash = new VectorSha512();
     return List.of(
+        hash::extend,
+        hash::compress,
         () -> field.multiply(out, a, a),
         () -> field.square(out, a),
         () -> field.combine(out, 1, a, -1, a),

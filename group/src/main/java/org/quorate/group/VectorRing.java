@@ -151,7 +151,7 @@ final class VectorRing {
       x = x.lanewise(AND, lowPairs).add(twos).sub(x.lanewise(LSHR, 2).lanewise(AND, lowPairs));
       for (int i = 0; i < 16; i++) {
         int at = (16 * word + i) * LANES;
-        x.lanewise(LSHR, 4 * i)
+        x.lanewise(LSHR, 4L * i)
             .lanewise(AND, digit)
             .lanewise(OR, bits)
             .reinterpretAsDoubles()

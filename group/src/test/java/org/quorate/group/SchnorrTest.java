@@ -60,7 +60,10 @@ class SchnorrTest {
     assertFalse(verifier.verifies("label", message, signature));
 
     byte[] zeroNonce = new byte[64];
-    Schnorr.challenge(zeroNonce, verifier, "label", message)
+    Schnorr.hashToScalars(
+            List.of(
+                Schnorr.challengeInput(new Schnorr.Claim(verifier, "label", message, zeroNonce))))[
+        0]
         .multiply(key.scalar())
         .encode(zeroNonce, 32);
     assertFalse(verifier.verifies("label", message, zeroNonce));

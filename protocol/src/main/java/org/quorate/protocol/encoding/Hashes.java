@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
+import org.quorate.group.Sha512;
 
 /** The protocol's hash functions. */
 public final class Hashes {
@@ -26,13 +27,16 @@ public final class Hashes {
 
   /** So many of those scalars, from index {@code first} on. */
   public static List<Scalar> expand(byte[] hash, int first, int count) {
-    MessageDigest sha512 = SHA512.get();
-    List<Scalar> scalars = new ArrayList<>(count);
-    byte[] input = Arrays.copyOf(hash, hash.length + Short.BYTES);
+    List<byte[]> inputs = new ArrayList<>(count);
     for (int i = first; i < first + count; i++) {
+      byte[] input = Arrays.copyOf(hash, hash.length + Short.BYTES);
       input[hash.length] = (byte) (i >>> Byte.SIZE);
       input[hash.length + 1] = (byte) i;
-      scalars.add(Scalar.reduceWide(sha512.digest(input)));
+      inputs.add(input);
+    }
+    List<Scalar> scalars = new ArrayList<>(count);
+    for (byte[] wide : Sha512.hashAll(inputs)) {
+      scalars.add(Scalar.reduceWide(wide));
     }
     return scalars;
   }
