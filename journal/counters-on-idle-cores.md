@@ -32,6 +32,12 @@ After the close, or in any smaller election, it counts as before. What it falls 
 
 It was not measured on a whole board: ten replicas do not fit on four cores.
 
+## From the close to the tally
+
+On that fleet it took 4.8 s at the peak, and 2.3 s after a quiet spell. A counter looks at the board at least twice on that way, and a look took a round trip for the head and one for each level of its edge tiles.
+It now asks for the levels at once, which saves two round trips in a log of over 65,536 entries. It also posts its opening to its own replica first: each dead replica in its turn cost 400 ms.
+Neither was timed. With sites down, the last call to the other nodes still takes its whole second.
+
 ## Where a counter reads
 
 A replica that took no posts still sent 160 Mbit/s on that fleet, and the others 412. Counters took their bundles from all ten replicas in turn, though most had one on their own machine.

@@ -76,4 +76,14 @@ In a young election at 600 a second, random bytes for the disk's reserve took 3%
 ## What the figures left out
 
 They were measured before [B2421](bugs/B2421.md) was fixed. No report of a worker in its own process then reached its sequencer, so each replica had one worker on duty whatever its load.
-The batches' size with several on duty has not been measured.
+A later run at 30,000 a second had nine on duty at each of seven replicas, and batches of 25 ballots.
+
+## Feeds for many workers
+
+In that run a sequencer spent 0.10 of its 0.62 cores on marking and encoding the same entries for each of 18 workers, ahead of their receipts.
+It now does each once, and keeps the last 16,384 entries. A loop played that load on one thread: blocks of 1,000 entries, nine workers that take each and nine that take every eighth.
+The two ways took turns four times on crowded cores, and the compiler was still at work in the first rounds. An entry took 5.1, 5.0, 3.2 and 1.2 µs before, and 1.6, 1.5, 0.7 and 0.5 after.
+The feeds' 225 Mbit/s remain.
+
+Each replica there moved a ballot 3.4 times between its own workers and its counter. We kept the sibling's copy, since without it one worker's lost disk makes its replica's ack false.
+Its bundle's owners cannot be the workers that hold the batch, since the position is known only after the ack.
