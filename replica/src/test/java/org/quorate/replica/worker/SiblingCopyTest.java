@@ -60,9 +60,9 @@ class SiblingCopyTest {
         nanos.addAndGet(Duration.ofMillis(20).toNanos());
         assertTrue(copy.make(batch).isDone());
       }
-      assertEquals(3, copies.size(), "one at a time to each");
+      assertEquals(102, copies.size(), "all to the first choice, and one to each other");
 
-      copies.removeLast().complete(STORED);
+      copies.removeFirst().complete(STORED);
       CompletableFuture<Void> awaited = copy.make(batch);
       assertFalse(awaited.isDone());
       copies.removeLast().complete(STORED);
