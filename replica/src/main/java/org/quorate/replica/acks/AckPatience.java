@@ -11,6 +11,7 @@ final class AckPatience {
   private static final int SLOW_FACTOR = 2;
   private static final double DOUBT_FACTOR = 1.25;
   private static final long LEAST_WORK_MS = 7;
+  private static final long UNQUEUED_WORK_MS = 25;
   private static final long MOST_MS = 1000;
 
   /** The shortest wait grows by this share, in case the quorum has moved further away. */
@@ -45,6 +46,11 @@ final class AckPatience {
   /** After this another is asked. */
   long lateMs() {
     return allowing(LATE_FACTOR);
+  }
+
+  /** A verifier that usually takes no longer has no queue: it is a round trip, a run and a sync. */
+  double unqueuedMs() {
+    return roundTripMs() + UNQUEUED_WORK_MS;
   }
 
   /** A replica that is silent for this long has more than a hiccup. */

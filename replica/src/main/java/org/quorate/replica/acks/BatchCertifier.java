@@ -31,7 +31,7 @@ import org.quorate.replica.sequencer.OwnReplicas;
  * workers of that replica to store, in {@link Waves}, and later batches are planned without the
  * late one.
  *
- * <p>While enough {@link OwnReplicas} answer, those that keep up are the first verifiers, which
+ * <p>While enough {@link OwnReplicas} have room, those that keep up are the first verifiers, which
  * spares every counter the work. An origin that is not one of them then signs only that it has
  * stored.
  *
@@ -151,6 +151,7 @@ public final class BatchCertifier<B> {
 
   private final List<List<WorkerRecord>> records = new ArrayList<>();
   private final List<OwedAcks> owed = new ArrayList<>();
+  private final List<VerifyWait> waits = new ArrayList<>();
   private final Set<Flight<B>> flights = new LinkedHashSet<>();
   private List<Ask<B>> asks = new ArrayList<>();
   private List<Certificate> certificates = new ArrayList<>();
@@ -172,6 +173,7 @@ public final class BatchCertifier<B> {
     turns = new VerifierTurns(members.others(self));
     workerCounts.forEach(_ -> records.add(new ArrayList<>()));
     workerCounts.forEach(_ -> owed.add(new OwedAcks()));
+    workerCounts.forEach(_ -> waits.add(new VerifyWait()));
     resize(workerCounts);
   }
 
@@ -231,14 +233,19 @@ public final class BatchCertifier<B> {
   }
 
   /**
-   * The own replicas that answer, if a certificate's verifiers can vouch for a batch and none need
-   * verify over two batches in three. Otherwise none, since every receipt would wait for the same
-   * few.
+   * The own replicas that have room, if a certificate's verifiers can vouch for a batch and none
+   * need verify over two batches in three. Otherwise none, since every receipt would wait for the
+   * same few.
    */
   private List<Integer> preferred(long now) {
     int verifiers = members.faults() + 1;
-    List<Integer> able = own.replicas().stream().filter(r -> !isAway(r, now)).toList();
+    List<Integer> able = own.replicas().stream().filter(r -> hasRoom(r, now)).toList();
     return own.threshold() <= verifiers && 2 * able.size() >= 3 * verifiers ? able : List.of();
+  }
+
+  /** Counters can wait for idle cores, and receipts cannot. */
+  private boolean hasRoom(int replica, long now) {
+    return !isAway(replica, now) && waits.get(replica - 1).usualMs(now) <= patience.unqueuedMs();
   }
 
   private boolean isAway(int replica, long now) {
@@ -268,6 +275,9 @@ public final class BatchCertifier<B> {
     }
     if (signed && ask.verify && flight.ballots) {
       record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt);
+      if (ask.replica != self) {
+        waits.get(ask.replica - 1).add(now - ask.sentAt, patience.roundTripMs(), now);
+      }
     }
     boolean late = !signed || now - ask.sentAt > patience.lateMs();
     if (flight.ballots && !ask.late) {

@@ -29,7 +29,7 @@ class BusyBoardTest {
   private record Answer(long at, Ask<BatchHeader> ask) {}
 
   private record Figures(
-      double vouched, double verifications, double copies, int askedOfDead, long p50, long p99) {}
+      double vouched, double verifications, double copies, int plannedOnDead, long p50, long p99) {}
 
   private final Random random = new Random(1);
   private final PriorityQueue<Answer> due =
@@ -38,9 +38,13 @@ class BusyBoardTest {
   private final List<Long> waits = new ArrayList<>();
   private final List<BatchHeader> certified = new ArrayList<>();
   private int dead;
+
+  /** The mean of what an own replica's queue adds to a verification. */
+  private int ownQueueMs = 15;
+
   private int vouched;
   private int verifications;
-  private int askedOfDead;
+  private int plannedOnDead;
   private int copies;
 
   /** The first replicas fall silent after a minute, and the figures are of the next. */
@@ -61,7 +65,11 @@ class BusyBoardTest {
       if (now % BEAT_MS == 0) {
         int member = (int) now;
         BatchHeader header = new BatchHeader(ORIGIN, 0, LocalBoard.ballots(member, member + 1));
-        take(certifier.start(header, header, now), now);
+        Actions<BatchHeader> first = certifier.start(header, header, now);
+        long live =
+            first.asks().stream().filter(ask -> ask.verify() && ask.replica() > dead).count();
+        plannedOnDead += live < 4 ? 1 : 0;
+        take(first, now);
       }
       while (!due.isEmpty() && due.element().at() <= now) {
         Ask<BatchHeader> ask = due.remove().ask();
@@ -77,7 +85,7 @@ class BusyBoardTest {
         (double) vouched / BATCHES,
         (double) verifications / BATCHES,
         (double) copies / BATCHES / (9 - silent),
-        askedOfDead,
+        plannedOnDead,
         waits.get(waits.size() / 2),
         waits.get(waits.size() * 99 / 100));
   }
@@ -97,9 +105,10 @@ class BusyBoardTest {
       int replica = ask.replica();
       verifications += ask.verify() && replica > dead ? 1 : 0;
       copies += replica > dead && replica != ORIGIN && !ask.isStored() ? 1 : 0;
-      askedOfDead += ask.verify() && replica <= dead ? 1 : 0;
       long work =
-          ask.verify() ? 6 + (long) ((replica <= 7 ? 15 : 5) * random.nextExponential()) : 3;
+          ask.verify()
+              ? 6 + (long) ((replica <= 7 ? ownQueueMs : 5) * random.nextExponential())
+              : 3;
       long at = Math.max(now, stalledUntil[replica][ask.worker()]) + work + ROUND_TRIP_MS;
       due.add(new Answer(replica == ORIGIN ? now + 3 : replica <= dead ? now + 2000 : at, ask));
     }
@@ -112,7 +121,8 @@ class BusyBoardTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void ownReplicasVouchThoughTheOthersAreQuicker(int silent) {
+  void ownReplicasWithRoomVouchThoughTheyStallMoreOften(int silent) {
+    ownQueueMs = 5;
     Figures figures = play(silent, 1);
     assertTrue(figures.vouched() > 0.9 && figures.verifications() < 4.3, figures::toString);
   }
@@ -124,9 +134,17 @@ class BusyBoardTest {
     assertTrue(figures.copies() < 1.2, figures::toString);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void receiptsDoNotWaitForOwnReplicasThatHaveQueues(int silent) {
+    ownQueueMs = 60;
+    Figures figures = play(silent, 1);
+    assertTrue(figures.vouched() < 0.1 && figures.p50() < 80, figures::toString);
+  }
+
   @Test
-  void silentReplicasAreSeldomAskedToVerify() {
+  void batchesAreSoonPlannedWithoutSilentReplicas() {
     Figures figures = play(3, 1);
-    assertTrue(figures.askedOfDead() < BATCHES / 30, figures::toString);
+    assertTrue(figures.plannedOnDead() < 10, figures::toString);
   }
 }
