@@ -23,6 +23,9 @@ final class SendWindow<B> {
   /** Sealers post to the replicas in turn, so a rate is remembered until the next turn. */
   static final long MEMORY_MS = 5000;
 
+  /** Links that carry this much to every peer in a span are wide, so a delay is for want of CPU. */
+  private static final long WIDE_BYTES = 1 << 20;
+
   private record Waiting<B>(B ballot, long since) {}
 
   private record Carried(long bytes, long at) {}
@@ -96,7 +99,7 @@ final class SendWindow<B> {
 
   /** Whether the links have shown that bytes which only save CPU would hold nobody up. */
   boolean hasRoomToSpare() {
-    return lastWasQuick && waiting.isEmpty();
+    return (lastWasQuick || best.bytes() >= WIDE_BYTES) && waiting.isEmpty();
   }
 
   /** Whether one more would probably be verified only to be given back. */
