@@ -123,10 +123,13 @@ final class Intake implements AutoCloseable {
     }
     Item item = candidate.item();
     Pin caller = request.caller().pin();
-    ConnectionAllowance.Account account =
-        standing.of(request.caller().connection(), caller != null && authorities.contains(caller));
+    boolean isSealer = caller != null && authorities.contains(caller);
+    ConnectionAllowance.Account account = standing.of(request.caller().connection(), isSealer);
     if (expected != Item.Kind.BALLOT || log.decided(item) || sender.carries(item)) {
       return take(candidate, account);
+    }
+    if (isSealer && queue.isBehind(System.nanoTime())) {
+      return Response.busy(RETRY, "this replica's verifier is behind; another may have room").now();
     }
     Duration hold = echoGuard.hold(item, account.echoes, caller, sender.usualCertifyMs());
     return (hold.isZero() ? take(candidate, account) : takeAfter(hold, candidate, account))

@@ -40,6 +40,9 @@ final class VerifyQueue implements AutoCloseable {
   /** The same while a run is under way: about the time that it takes. */
   private static final long BUSY_LINGER_NANOS = 4_000_000;
 
+  /** A ballot that waits this long past its beat would be sooner at a replica across the world. */
+  private static final long BEHIND_NANOS = 100_000_000;
+
   /** The origin of this worker's own entries. Replicas count from 1. */
   private static final int VOTERS = 0;
 
@@ -119,6 +122,18 @@ final class VerifyQueue implements AutoCloseable {
     lock.lock();
     try {
       return own.size();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Whether the board is busy, and a voter's entry has waited too long for its run. */
+  boolean isBehind(long now) {
+    lock.lock();
+    try {
+      return beat.isBusy()
+          && !own.isEmpty()
+          && now - own.getFirst().cameNanos() > beat.periodMs() * 1_000_000L + BEHIND_NANOS;
     } finally {
       lock.unlock();
     }

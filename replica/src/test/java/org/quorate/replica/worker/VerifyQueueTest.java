@@ -1,6 +1,8 @@
 package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
 import java.util.List;
@@ -24,12 +26,14 @@ class VerifyQueueTest {
   private final AtomicInteger admitted = new AtomicInteger();
   private final BlockingQueue<Integer> batches = new LinkedBlockingQueue<>();
 
+  private final BatchPace beat = new BatchPace(2);
+
   @AutoClose
   private final VerifyQueue queue =
       new VerifyQueue(
           2,
           this::judge,
-          new BatchPace(2),
+          beat,
           (_, _) -> admitted.incrementAndGet(),
           () -> batches.add(admitted.getAndSet(0)));
 
@@ -46,6 +50,23 @@ class VerifyQueueTest {
           queue.submitOwn(
               new Candidate(new byte[0], new Item(Item.Kind.BALLOT, member, new byte[32])));
     }
+  }
+
+  @Test
+  void onlyOnABusyBoardIsAQueueBehind() throws InterruptedException {
+    post(1);
+    Started first = runs.take();
+    long before = System.nanoTime();
+    post(1);
+    long later = System.nanoTime() + 1_000_000_000;
+    assertFalse(queue.isBehind(later));
+    beat.update(1, 1_000_000_000, 0, 0);
+    beat.update(10_000, 2_000_000_000, 0, 0);
+    assertFalse(queue.isBehind(before));
+    assertTrue(queue.isBehind(later));
+    first.end().complete(null);
+    runs.take().end().complete(null);
+    assertFalse(queue.isBehind(later));
   }
 
   @Test
