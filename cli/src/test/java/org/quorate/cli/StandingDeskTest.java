@@ -274,6 +274,7 @@ class StandingDeskTest {
     officer.get(annual.base + "/approvals");
     assertHolds("A new code has been sent", officer.post(annual.base + "/approve"));
     annual.cast("m10", "yes");
+    assertHolds("src=\"" + annual.base + "/control.js", officer.get(annual.base + "/control"));
 
     all.ahead = Duration.ofMinutes(21);
     annual.press("result", "publish_result");
