@@ -86,7 +86,7 @@ Bytes and packets are those of the members' connections. CPU leaves out the comp
 | Servers' CPU in ms, 60 ms | 11.4; 10.8; 10.2 | 12.2; 11.4; 11.0 | +7; +6; +7% |
 
 **Lean voters cost the servers 4 to 8% more CPU, which misses the aim of 5%.** So they do not flatter the servers.
-One cause is mended since: she sent her handshake's end and her first request in two packets, where the real client sends one. CPU was not measured again.
+One cause is mended since: she sent her handshake's end and her first request in two packets, where the real client sends one. In one small run with no repeated attempts she then had 31 packets. CPU was not measured again.
 Another may be that a generator's real voters gather their steps for 40 ms, and so reach the servers in batches, as browsers would not.
 
 ## A backlog's files and memory
@@ -99,7 +99,9 @@ Another may be that a generator's real voters gather their steps for 40 ms, and 
 Her rules allow one unanswered try for each authority, so seven is the bound. Files run out first: 20,000 hold about 4,500 voters.
 Nothing can take that limit away and leave servers the same connections. So a backlog of a million takes 220 generators, a machine may run several, and `drill plan` prints the room.
 
-A generator that is past that no longer opens connections until they fail. It holds new voters back while 60% of its files are open, and the report shows them as its own lateness.
+A generator now holds new voters back while 60% of its files are open, and the report shows that as its own lateness. Those who have come may still need more files than are left.
+In one run at 30 voters a second with 400 files, every node stood still for 20 s, and later the generator for 8 s. It was up to 31 s late, and 468 connections found no free file. Nobody was lost, and 1,216 had receipts.
+Holding back at a quarter would avoid that, but would spare the servers a backlog that a generator can carry. A backlog of a million has not been run.
 
 ## What failed
 
