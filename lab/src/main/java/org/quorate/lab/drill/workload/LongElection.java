@@ -33,10 +33,10 @@ public record LongElection(Workload workload, double pauseS) {
   public static LongElection draw(long seed, int replicas, double seconds, double peakPerS) {
     List<Phase> phases = curve(MORNING, seconds, peakPerS);
     double pauseS = phases.stream().mapToDouble(Phase::seconds).sum();
-    double backS = pauseS + Math.max(LEAST_PAUSE_S, Math.round(PAUSE * seconds));
+    double backS = pauseS + Math.max(LEAST_PAUSE_S, Math.rint(PAUSE * seconds));
     phases.add(new Phase(backS - pauseS, 0, 0));
     phases.addAll(curve(DAY, seconds, peakPerS));
-    phases.add(new Phase(Math.round(NIGHT * seconds), 0, 0));
+    phases.add(new Phase(Math.rint(NIGHT * seconds), 0, 0));
     phases.addAll(curve(LAST_DAY, seconds, peakPerS));
     double voters = phases.stream().mapToDouble(Phase::expectedVoters).sum();
     double endS = phases.stream().mapToDouble(Phase::seconds).sum();
@@ -74,7 +74,7 @@ public record LongElection(Workload workload, double pauseS) {
     List<Phase> phases = new ArrayList<>();
     double from = 0;
     for (double[] stretch : stretches) {
-      phases.add(new Phase(Math.round(stretch[0] * seconds), from, stretch[1] * peakPerS));
+      phases.add(new Phase(Math.rint(stretch[0] * seconds), from, stretch[1] * peakPerS));
       from = stretch[1] * peakPerS;
     }
     return phases;
