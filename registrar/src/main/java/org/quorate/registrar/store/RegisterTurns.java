@@ -21,6 +21,7 @@ import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.registrar.migration.EarlierBackup;
 import org.slf4j.LoggerFactory;
 
@@ -270,6 +271,17 @@ public final class RegisterTurns implements AutoCloseable {
     }
     key = tables.key;
     return tables;
+  }
+
+  /** It takes no turn, so it waits for no authority. */
+  public MemberKey registrarsKey() throws IOException {
+    handles.readLock().lock();
+    try (RegisterTables tables = connect()) {
+      return MemberKey.derive(manifest, List.of(RegisterFormat.key(tables.head, manifest)))
+          .getFirst();
+    } finally {
+      handles.readLock().unlock();
+    }
   }
 
   public int generation() {
