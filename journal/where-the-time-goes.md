@@ -74,3 +74,10 @@ The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its
 
 - We expected B's counters to skip most proofs, and they took 949 µs a ballot. [Six own replicas were seldom quick](four-organisations-vouch.md) on a busy board.
 - We blamed C on the lean voters, and D showed the same with real ones.
+
+## Later questions
+
+| run | question | written |
+|---|---|---|
+| F | After the cheaper sealer, the end of herding and vouching on a busy board, what bounds `kestrel-sites-fail` on 128 cores? | After its run |
+| G | F showed seven replicas full and three idle. Once their work is spread, does the board keep up with one site down, and with three? One machine cannot fill a replica | Before |
