@@ -61,8 +61,10 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
 | [desk-for-many-votes](desk-for-many-votes.md) | One sign-in and one site port for all of an organiser's votes, resting, and a trial in a browser |
 | [standing-service](standing-service.md) | How one process on one port hosts many votes: requests, consent, keys, crashes and sleep |
+| [awake-votes](awake-votes.md) | Which of a host's votes run, and why a stranger cannot wake them all |
 | [lights](lights.md) | How members learn of load and are called from home, and why a server's own outage is not load |
 | [a-cold-server](a-cold-server.md) | Why members leave a slow server by degrees, and a new one states no weight |
+| [second-handshakes](second-handshakes.md) | Why members tried four servers with three sites down, the wait when a sealer dies, and a starved cold start |
 | [new-member](new-member.md) | One rule for trying another server, what liars and a simulated crowd added to it, and what is weaker without lights |
 | [hedging](hedging.md) | Why she dials three authorities on a missed beat and keeps no warm spare, and how a sealer proves its line |
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
@@ -202,6 +204,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [doubling-under-load](doubling-under-load.md) | Added servers take their share, but cold ones make members wait |
 | [earlier-figures](earlier-figures.md) | Figures of earlier releases that were not measured again |
 | [a-thousand-machines](a-thousand-machines.md) | Whether eight times the small machines add up, and why a thousand were not run |
+| [thousand-machines-again](thousand-machines-again.md) | What small machines carry with the new front door, the board at 30,000 a second, and what grows with the machines |
 | [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 
 ## Structure and checks

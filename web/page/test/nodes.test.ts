@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Network } from "../src/client/network.ts";
-import { fetchNodes } from "../src/client/nodes.ts";
+import type { Network, Reply } from "../src/client/network.ts";
+import { fetchNodes, type Nodes } from "../src/client/nodes.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
 
 const node = (address: string) => ({ counter: address, servers: [address], workers: [address] });
@@ -58,3 +58,21 @@ for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {
     assert.deepEqual(nodes.replicas, ["up", "up", "up", "faulty"]);
   });
 }
+
+// B2642.
+test("a silent node does not hold up word that members can vote", async () => {
+  let speak = (_: Reply) => {};
+  const silence = new Promise<Reply>((resolve) => {
+    speak = resolve;
+  });
+  const body = new TextEncoder().encode(JSON.stringify({ election: "id", state: "ready" }));
+  const network: Network = async ({ address }) =>
+    address === "a3" ? silence : { status: 200, body };
+  let early: Nodes | undefined;
+  const whole = await fetchNodes(manifest, network, (soFar) => {
+    early = soFar;
+    speak({ status: 200, body });
+  });
+  assert.deepEqual([early?.canCast, early?.authorities], [true, ["up", "up", "down"]]);
+  assert.deepEqual(whole.authorities, ["up", "up", "up"]);
+});
