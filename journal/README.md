@@ -18,6 +18,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [review-of-version-3](review-of-version-3.md) | What a second model read and tried in version 3, and what it found |
 | [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability |
 | [cheaper-sealing](cheaper-sealing.md) | Hidden seeds, halves and kits, and what is left of a server's CPU |
+| [a-cheaper-server](a-cheaper-server.md) | ML-KEM and SHA-512 in lanes, and fewer frames: an eighth off a server, where the goal was half |
 | [finding-the-counts](finding-the-counts.md) | Two searches for the counts in a point, and why nobody waits for a table |
 | [no-new-old-ballots](no-new-old-ballots.md) | Why versions 1 and 2 are only counted, and how their verifier is tested with no prover |
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |

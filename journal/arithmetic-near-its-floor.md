@@ -94,6 +94,6 @@ For 4 GiB on three cores, a start took 0.24 to 0.26 s in place of 0.04. The paus
 
 ## What is left
 
-- **ML-KEM** is the largest single part, and 27 KB of each mask's garbage. Without AVX-512 the JDK's takes twice as long, and was 22% of a server in one run. A prototype in lanes took a quarter of the time. We keep the JDK's, since that would be our own code on secrets.
+- **ML-KEM** is the largest single part, and 27 KB of each mask's garbage. Without AVX-512 the JDK's takes twice as long, and was 22% of a server in one run. A prototype in lanes took a quarter of the time. We kept the JDK's, since that would be our own code on secrets, and [built it later](a-cheaper-server.md#our-own-ml-kem).
 - **A lightly loaded node.** In the first 75 s of a drill at 500 a second, an authority's optimising compiler ran for 24 s by the clock, and a replica's for 22. No method took over 3% of that, and `group` a fifth.
   [The options](jvm-options.md) have been tried, so nothing was changed.
