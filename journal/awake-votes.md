@@ -50,3 +50,5 @@ The first row's hosts also touched their heaps at the start, which took about 6 
 The second was a wrong guess. Votes became ready, but the next ones took the CPU, and ballots then went unordered for minutes. All connections share a few event loops, which get no more CPU than any of a thousand other threads.
 
 Waking two at a time for each core was another. Ten hosts on 32 virtual cores, of which they got about 20, gave no result for 40 votes in 70 s. A count of cores says little of a process that is still compiling.
+With the rules as they stand, and all 32 cores, 40 votes took 79 s. The votes woke one at a time, in about 2 s each, and the hosts used 18 cores. So `QUICK` may be too strict for ten organisations, which has not been tried.
+The earlier design, in which all woke at once, gave no result for 40 votes in 60 s on the 20 cores. It was not run on the 32.

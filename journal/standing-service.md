@@ -125,7 +125,7 @@ A folder that does not open is reported, and the others start. A halt or a fork 
 | | what, and where to begin |
 |---|---|
 | 1 | **An awake vote is not cheap.** It keeps all its timers, pings and about 60 threads. [Their number is bounded](awake-votes.md), but members in dozens of votes at once still wait. Half of the cost is the probes between authorities, their ticks and their trial orders |
-| 2 | **The targets with 200 votes and ten organisations.** [Performance](../docs/performance.md#standing-services) says what was measured |
+| 2 | **The targets with 200 votes.** [Ten organisations were measured](../docs/performance.md#standing-services) with 56, once each. A restart misses its aim if members come to many votes together |
 | 3 | At [the desk for many votes](desk-for-many-votes.md): "Send my code again" and the portal, staff who see only their own co-operative's votes, a backup with no shell, and sites that outlast the desk |
 | 4 | The operator's page is in English only, and does not tell her by itself that something waits |
 | 5 | The registrar's and the officer's requests to a sleeping vote wait in line with strangers'. They are signed, so `MemberCheck` could tell them apart |
