@@ -34,6 +34,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
 | [preparing-in-a-browser](preparing-in-a-browser.md) | A form for the election file, and the organiser's steps as jobs |
 | [help-desk](help-desk.md) | The register in SQLite, and pages for clerks and members |
+| [control-room](control-room.md) | One judge of how the election is doing, a watch that waits for no node, and a signed report |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [last-entries](last-entries.md) | Restoring amendments that only an authority saw |
 | [register-journal](register-journal.md) | The authorities keep the register's journal, a restore reads it, and a missed opening needs no rescue |

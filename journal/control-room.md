@@ -1,0 +1,77 @@
+# A control room, and a report that answers a challenge
+
+## The problem
+
+A model tried 0.6.0 as a federation would. On the final evening the officer saw "Working" for each node, even with three of seven authorities off. She saw no rate, wait or line.
+An extension took four operators at four shells, with a time read over the telephone. Voting was stopped for 24 s, and the result did not mention it. With the nodes off, nobody could list who had voted.
+Courts void elections over members who were shut out, so these matter more than the last tenth of a second.
+
+## One owner
+
+`status`, the desk and the alerts each judged for themselves. `Outlook` is now part of `ClusterStatus`, and comes from the rules that already gave the problems.
+
+| for the alerts | |
+|---|---|
+| Count silent peers in each node's metrics, and write the margin in PromQL | A second copy of the rule, which sees only one operator's nodes |
+| **`status --metrics` keeps watching, and serves the outlook** | One more process to run. Chosen |
+
+Exit status 3 is new, and can break a script that took 0 for "voting goes on". Status 1 would have made a running election look stopped.
+
+## Never waiting for a node
+
+The desk ran the whole probe every 5 s. One silent node held it for 8 s or more, and it sent a board probe through every worker.
+
+| option | |
+|---|---|
+| Judge from the lights alone | They have no replica, no count of those waiting and no CPU. `desk serve` has no gatherer, and a desk of many runs one only while members read |
+| A second, streaming judge | Two owners again |
+| **The same judge, over a network that answers from its last reply and asks again behind that** | Chosen. It is 60 lines. A request that is open for 3 s counts as silence. One probe a second goes through the board |
+
+So the page reads each server's `/line`, which has the light's figures and more, over a pinned connection. It does not read the lights themselves.
+[Performance](../docs/performance.md#the-control-room) has the costs.
+
+## When the line will be gone
+
+A light's wait is that of the member being served. In a crowd of three times capacity it grows by 2/3 s in a second, and a newcomer waits three times as long. `status` had quoted the smaller figure.
+Each server now reports that growth, so a single look can forecast too. The forecast is arithmetic on one figure, and has not been scored against a drill.
+
+## Whether browsers get in
+
+A node could report that it has no certificate. That would miss an untrusted issuer, and a proxy that shows another. So the check is a real handshake, by Java's trust store.
+A handshake waits in the members' line, so a time-out is no verdict.
+
+## Who signs
+
+The first plan was the officer's key. But an election has one only if it allows an early close, which the desk's form does not by default. Every desk has the registrar's key, and the roll proves it.
+It gives her no new power: a note binds nobody.
+
+The report signs its own bytes, and carries its figures. The checker makes the page again from them, so an office cannot print one result above another's figures.
+
+## The trial
+
+Ten hosts ran 7 authorities and 10 replicas. They shared three cores of a busy machine with the desk, Chromium and the crowd, and had only the quick compiler. A script pressed the buttons, and operators approved by command.
+1,350 members came at 30 a second, and were served at 10 a second. This is one run.
+
+| step | measured | aim |
+|---|---|---|
+| One site killed and two frozen, until the page names all three | 2.0 s | 10 s |
+| From her request until the page says "extended" | 53 s, mostly four commands starting on full cores | 2 min |
+| From her notice until an open voting page shows it | 11 s | |
+| A fourth site frozen, until "Members cannot vote" | 5.0 s | 10 s |
+| That outage, by the script and by the report | 09:21:15 to :36, and 09:21:18 to :40 | |
+| Ballots by the crowd, the report and the list of who voted | 1,410 each | |
+
+It found these, which were then changed:
+
+- The page said "Members can vote" above "0 of 7 working", and told her to ring everyone. Nodes that only waited for a stalled board were counted as failed.
+- The report listed eight "outages" of 2 to 4 s, which were the starved board's stalls. Those under 5 s are now only counted.
+- The wait stayed at 20 s with nobody voting, since servers quote their last receipts' time. It now counts only while the log grows.
+
+The report's longest wait was 113 s, where the crowd's p99 was 94 s. It adds two estimates that overlap in an outage, and says that it is an estimate.
+A first try had a rehearsal beside the real vote. Two awake votes filled the three cores, and it got no ballot through before the opening stopped it.
+
+## Not done
+
+- A rehearsal is limited by the desk's own machine, so it cannot try the brief's 9,000 a second. It has been run only at 3 a second.
+- A small hosted vote is watched only while someone looks. Its report then says that the desk was not watching.
+- A page learns of the new deadline at its next look at the hours, so its header can trail the notice by up to two minutes.
