@@ -190,7 +190,7 @@ class ModuleRulesTest {
         .that()
         .resideOutsideOfPackage("org.quorate.lab..")
         .and()
-        .haveNameNotMatching(".*\\.(WebSource|BrowserFetch|MailServer|Tls)(\\$.*)?")
+        .haveNameNotMatching(".*\\.(WebSource|BrowserFetch|BrowserCheck|MailServer|Tls)(\\$.*)?")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(Socket.class, HttpURLConnection.class, HttpClient.class)

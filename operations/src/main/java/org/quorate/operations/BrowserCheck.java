@@ -12,9 +12,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLParameters;
@@ -23,6 +25,7 @@ import javax.net.ssl.SSLSocketFactory;
 import org.quorate.election.BrowserAddress;
 import org.quorate.operations.ClusterStatus.Node;
 import org.quorate.operations.ClusterStatus.Part;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shakes hands with nodes as a browser does: by their host names, trusting only the usual
@@ -30,7 +33,7 @@ import org.quorate.operations.ClusterStatus.Part;
  */
 public final class BrowserCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int AT_ONCE = 32;
+  private static final int AT_ONCE = 128;
   private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}):\\d+");
 
   /** How long a verdict stands. A refusal is tried again sooner, since someone is mending it. */
@@ -41,17 +44,9 @@ public final class BrowserCheck {
   /** {@code refusal} is empty for a certificate that passed. */
   private record Verdict(String refusal) {}
 
-  private final SSLSocketFactory sockets;
+  private final SSLSocketFactory sockets = (SSLSocketFactory) SSLSocketFactory.getDefault();
   private final Map<String, Verdict> verdicts = new ConcurrentHashMap<>();
   private final Map<String, Instant> dueAt = new ConcurrentHashMap<>();
-
-  public BrowserCheck() {
-    this((SSLSocketFactory) SSLSocketFactory.getDefault());
-  }
-
-  BrowserCheck(SSLSocketFactory sockets) {
-    this.sockets = sockets;
-  }
 
   /** Tries each address that answers and is due, and waits for them all. */
   public void tryAll(ClusterStatus status, Instant now) {
@@ -82,6 +77,9 @@ public final class BrowserCheck {
     String host = origin.substring(0, colon);
     int port = Integer.parseInt(origin.substring(colon + 1));
     try (Socket plain = new Socket()) {
+      // A node that trickles its answer would never time out.
+      CompletableFuture.delayedExecutor(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> abandon(plain));
       plain.connect(new InetSocketAddress(host, port), (int) TIMEOUT.toMillis());
       plain.setSoTimeout((int) TIMEOUT.toMillis());
       try (SSLSocket tls = (SSLSocket) sockets.createSocket(plain, host, port, true)) {
@@ -95,6 +93,14 @@ public final class BrowserCheck {
       return e.getCause() instanceof CertificateException refused
           ? Optional.of(new Verdict(explain(String.valueOf(refused.getMessage()))))
           : Optional.empty();
+    }
+  }
+
+  private static void abandon(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(BrowserCheck.class).debug("a socket did not close", e);
     }
   }
 

@@ -198,7 +198,7 @@ public final class StatusProbe {
         replicas,
         problems,
         claims,
-        shortfalls.outlook(phase, opened, closing.excluded(), orders.join(), line));
+        shortfalls.outlook(phase, opened, closing.excluded(), Futures.join(orders, LONGEST), line));
   }
 
   /** A ballot needs only one worker that can get it ordered. */

@@ -2,6 +2,7 @@ package org.quorate.desk.control;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -223,7 +224,9 @@ public final class ControlRoom implements Closeable {
     Path list = lists.resolve(UUID.randomUUID() + ".csv");
     try {
       VoterList.save(desk.by(states), list).requireWhole();
-      Files.copy(list, to.open());
+      try (InputStream rows = Files.newInputStream(list)) {
+        rows.transferTo(to.open());
+      }
     } finally {
       PendingFile.delete(list);
     }

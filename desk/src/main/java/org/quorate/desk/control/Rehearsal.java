@@ -1,5 +1,6 @@
 package org.quorate.desk.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -204,12 +205,12 @@ final class Rehearsal implements AutoCloseable {
     Path secret = dir.resolve("secret");
     MemberList list =
         MemberList.of(
-            Files.writeString(
-                dir.resolve("members.csv"),
+            write(
+                "members.csv",
                 IntStream.rangeClosed(1, members)
                     .mapToObj(number -> "R%07d,Nobody\n".formatted(number))
                     .collect(joining("", "member_id,name\n", ""))));
-    Path file = Files.writeString(dir.resolve("election.toml"), electionFile);
+    Path file = write("election.toml", electionFile);
     Manifest manifest =
         HostedSetUp.run(
             new HostedSetUp.Papers(file, election, list, secret, dir.resolve("officer.key")),
@@ -233,6 +234,11 @@ final class Rehearsal implements AutoCloseable {
     boolean wasQuick = met.receipts() == met.came() && met.p99Ms() <= LONGEST_GOOD_WAIT_MS;
     Stage slow = met.ownBusy() >= OWN_LIMIT_PERCENT ? Stage.DESK_TOO_SLOW : Stage.FALLS_SHORT;
     return new State(wasQuick ? Stage.SUFFICES : slow, "", met);
+  }
+
+  private Path write(String name, String text) throws IOException {
+    PendingFile.replace(dir.resolve(name), text.getBytes(UTF_8));
+    return dir.resolve(name);
   }
 
   /** These rows have no comma within a cell. */
