@@ -9,7 +9,7 @@ Counters took 700 µs of the board's 2,870 (`BoardBenchmark` with real counting,
 
 It applies where the definition makes an authority and a replica one organisation. That replica is an *own replica*. Below, t is the threshold.
 
-1. An origin asks own replicas to verify before the others, while half again as many as it needs are answering: six of them.
+1. An origin asks own replicas to verify before the others, while half again as many as it needs have room: six of them.
 2. A sequencer that has **itself checked the signatures** of a certificate with verified acks from t own replicas calls that batch *vouched for*. It says so in its feed, and never stores that.
 3. A worker's `/verified` lists those ballots beside the ones that it verified. The counter's rule is as before: it skips a proof only if its own replica, on a pinned link, names that ballot's leaf hash.
 4. While the log is quiet, a counter verifies every ballot again from its saved mark, and halts on an invalid one. Its opening does not wait for that.
@@ -63,7 +63,8 @@ An audit skips nothing. An authority with no own replica skips nothing either.
 | Always prefer own replicas, as 0.3.0 did | With three down, the four that are left verified every ballot, on the path of every receipt |
 | Prefer them while six are *quick* | It gained nothing on a busy board: see below |
 | Prefer them while six *keep up* | It too gained nothing on a fleet: see below |
-| **Prefer those that keep up, while six answer** | Chosen. In an outage the work is spread as before, and counters verify what they must |
+| Prefer those that keep up, while six answer | It held, and made receipts slower: see below |
+| **The same, while six have room** | Chosen. In an outage the work is spread as before, and counters verify what they must |
 
 The prototype took counters from 629 to 765 µs a ballot to 207 to 294, and the whole board from 2,870 to 2,400, on the rig above.
 
@@ -95,24 +96,46 @@ On the same fleet counters then left 34 to 75% of their proofs to their replicas
 - **One hiccup switched it off,** since all of six had to have answered their last request in time.
 - **Trials spoiled certificates.** An idle replica on trial answers before the fourth own one.
 
-Now only a *late* verification counts against a replica. The preference ends only if fewer than six answer at all. A replica that keeps up needs no trial meanwhile. One that is away ranks behind all others: on a busy board the living had as many faults as the dead.
+In the third build only a *late* verification counts against a replica. The preference ended only if fewer than six answer at all. A replica that keeps up needs no trial meanwhile. One that is away ranks behind all others: on a busy board the living had as many faults as the dead.
 
-| simulated, 2,000 batches | silent replicas | vouched for, % | verifications asked of the silent | to a certificate, p50 / p99 in ms |
-|---|---|---|---|---|
-| Before | 0 | 3 | | 74 / 175 |
-| | 1 | 2 | 58 | 74 / 186 |
-| | 3 | 0 | 102 | 78 / 424 |
-| Six answer, and *slow* still counts | 0 | 98 | | 94 / 264 |
-| | 1 | 21 | 19 | 87 / 262 |
-| **Six answer, and only *late* counts** | 0 | 100 | | 94 / 270 |
-| | 1 | 93 | 36 | 94 / 286 |
-| | 3 | 0 | 45 | 81 / 479 |
+| simulated, 2,000 batches | silent replicas | vouched for, % | to a certificate, p50 / p99 in ms |
+|---|---|---|---|
+| Before | 0 | 3 | 74 / 175 |
+| | 1 | 2 | 74 / 186 |
+| | 3 | 0 | 78 / 424 |
+| Six answer, and *slow* still counts | 0 | 98 | 94 / 264 |
+| | 1 | 21 | 87 / 262 |
+| Six answer, and only *late* counts | 0 | 100 | 94 / 270 |
+| | 1 | 93 | 94 / 286 |
+| | 3 | 0 | 81 / 479 |
 
 **Its price** is that certificates wait for the busier machines: 20 ms at the median here, and 95 at the p99. The model leaves out that those machines then lose their counters' verifying, which was 0.6 cores of four.
 We also tried choosing among all that keep up whenever few are quick. With three silent it asked for as many verifications, and the median rose to 89 ms.
 With eight workers a replica, a batch goes to 1.07 to 1.10 of them. Storing it at any worker that keeps up, and not only at a quick one, made that 1.07 to 1.14, and was dropped.
 
 With seven replicas, a certificate has three verifiers and the threshold is four, so nothing is vouched for. Counters then skip only what their own replica verified.
+
+## The third build cost receipts
+
+At 30,000 a second on workers of two cores it worked: counters and shards took 355 µs a ballot, and their profiles show hardly any verifying.
+On 128 older cores it made the main job worse. With one site down, the six own replicas' machines were 93 to 99% busy, two others had room, and the board gave 8,000 receipts a second where it had given 8,700. Those were other machines, and slower ones.
+
+**Wrong guess.** We had taken the lock-out for a fault, and it was also the only thing that let work spill. Our model had no queues, so it could not show a replica filling up.
+Moving a verification from a counter to its replica saves CPU, but moves it from [idle cores](counters-on-idle-cores.md) onto the way of every receipt.
+
+So own replicas are now preferred only while six *have room*: their usual wait is within 25 ms of the best certificate's. That measure does not move when the others take over, and it fades while a replica is not asked.
+A first form, with a median that moved by an eighth and did not fade, locked itself out again: 1% was vouched for with no queue at all.
+
+| simulated: an own replica's mean queue, ms | 5 | 15 | 30 | 60 | 150 |
+|---|---|---|---|---|---|
+| Vouched for, %: none silent; one | 99; 93 | 99; 86 | 23; 28 | 2; 1 | 0; 0 |
+| To a certificate with none silent, p50 in ms | 75 | 94 | 87 | 75 | 74 |
+
+That run showed two more things, which were changed with it. None of the three was measured by itself on a fleet.
+
+- **Ballots waited 1.4 s for their origin's verifier, at the p90, while other replicas had room.** A sealer takes its own usual wait as normal, so it stayed. A worker now refuses sealers once a ballot has waited 100 ms past its beat.
+  We did not let its peers' queue count too, since three liars could then make every honest worker refuse.
+- **Roots were left out just when CPU was short,** since a slow certificate was taken for a thin link. Computing them was 12% of a replica's verifying. A link that has lately carried 1 MiB in a second now keeps them.
 
 ## Square roots from the origin
 
@@ -126,7 +149,7 @@ So no hint changes a verdict, and the prototype's second pass over a failed run 
 | None absent | 128, 171 | 131, 172 | 115, 146 | 14, 19 |
 | Three absent | 208, 258 | 227, 258 | 176, 216 | 39, 46 |
 
-A peer saves 10 to 16%. Roots go only while the last certificate took 250 ms at most and no ballot waits for the links.
+A peer saves 10 to 16%. Roots go only while the links are quick or wide, and no ballot waits for them.
 
 ## Screening
 

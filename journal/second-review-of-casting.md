@@ -42,6 +42,6 @@ Each test name that went was compared with its successor's name. Only a sample w
 | `SlowSealerTest.sheStaysIfMoreAreNamedThanABallotCanGoWithout` | No successor by name |
 | `LineTest`: one place for a credential; an old ticket again and again | No test now has one credential take many places in the line |
 | With no lights: B950's limits, three silent sealers, the calls among silent servers, the close's wait | Weaker, under [B2220](bugs/B2220.md) |
-| `PostingTest`'s stuck board | It no longer counts the copy at an authority |
+| `PostingTest`'s stuck board | It no longer counts the copy at an authority. It now checks again that she leaves every copy |
 | `BoardReturnsTest`'s sealer that reaches no replica | She asks a replica on four authorities' word, and did on one's |
 | `PlantedLoopsTest`: never cancelling; shared loops | Deleted, since the planted faults broke no bound. So nothing shows that those two bounds can fail |
