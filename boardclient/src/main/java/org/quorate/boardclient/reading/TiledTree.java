@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -61,18 +62,18 @@ final class TiledTree implements Tree {
   private static Map<Integer, List<Hash>> readEdge(
       PublicRecord record, long size, RecordSource source) throws IOException {
     Map<Integer, List<Hash>> edge = new HashMap<>();
-    Map<Integer, Future<List<Hash>>> asked = new TreeMap<>();
+    Map<Integer, CompletableFuture<List<Hash>>> asked = new TreeMap<>();
     try {
       for (int level = 0; level < Tile.levels(size); level++) {
         Tile last = Tile.at(level, Tile.count(level, size) - 1, size);
         if (!last.isFull() && source.servesEntries()) {
-          asked.put(level, record.threads().submit(() -> readHashes(source, last)));
+          asked.put(level, readAside(record, source, last));
         } else if (!last.isFull()) {
           edge.put(level, readHashes(source, last));
         }
       }
       for (var level : asked.entrySet()) {
-        edge.put(level.getKey(), Futures.awaitIo(level.getValue()));
+        edge.put(level.getKey(), Futures.awaitIo(level.getValue(), NodeSource.LONGEST));
       }
       return edge;
     } catch (RejectedExecutionException e) {
@@ -80,6 +81,25 @@ final class TiledTree implements Tree {
     } finally {
       asked.values().forEach(read -> read.cancel(true));
     }
+  }
+
+  /** Cancelling the answer stops the read. */
+  private static CompletableFuture<List<Hash>> readAside(
+      PublicRecord record, RecordSource source, Tile tile) {
+    CompletableFuture<List<Hash>> answer = new CompletableFuture<>();
+    Future<?> reading =
+        record
+            .threads()
+            .submit(
+                () -> {
+                  try {
+                    answer.complete(readHashes(source, tile));
+                  } catch (IOException | RuntimeException e) {
+                    answer.completeExceptionally(e);
+                  }
+                });
+    Futures.then(answer, (_, _) -> reading.cancel(answer.isCancelled()));
+    return answer;
   }
 
   @Override
