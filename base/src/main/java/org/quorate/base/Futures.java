@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -114,6 +115,20 @@ public final class Futures {
       return awaitIo(answer, limit);
     } catch (IOException e) {
       throw new CompletionException(e);
+    }
+  }
+
+  /** Waits for an executor's task, and interrupts it if it is late. It fails as awaitIo does. */
+  public static <T> T awaitTask(Future<T> task, Duration limit) throws IOException {
+    try {
+      return task.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException failed) {
+      return awaitIo(task);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } catch (TimeoutException e) {
+      task.cancel(true);
+      throw new IOException("no answer in " + limit.toMillis() + " ms", e);
     }
   }
 

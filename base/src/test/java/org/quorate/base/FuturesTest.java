@@ -35,6 +35,16 @@ class FuturesTest {
   }
 
   @Test
+  void aLateTaskIsCancelledAndAFailedOneThrowsItsOwnFailure() throws IOException {
+    assertEquals("yes", Futures.awaitTask(came, LONG));
+    assertEquals(
+        failed.exceptionNow(),
+        assertThrows(IOException.class, () -> Futures.awaitTask(failed, LONG)));
+    assertThrows(IOException.class, () -> Futures.awaitTask(never, BRIEF));
+    assertTrue(never.isCancelled());
+  }
+
+  @Test
   void aFailureEndsNoOtherAnswerAndTheLastEndsTheWait() {
     var over = Futures.gather(List.of(failed, never), LONG);
     assertFalse(over.isDone());

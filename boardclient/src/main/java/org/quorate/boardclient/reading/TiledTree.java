@@ -72,7 +72,7 @@ final class TiledTree implements Tree {
         }
       }
       for (var level : asked.entrySet()) {
-        edge.put(level.getKey(), Futures.awaitIo(level.getValue()));
+        edge.put(level.getKey(), Futures.awaitTask(level.getValue(), NodeSource.LONGEST));
       }
       return edge;
     } catch (RejectedExecutionException e) {
