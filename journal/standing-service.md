@@ -88,12 +88,12 @@ A host erases on the agreed day, if its counter holds a final result. A request 
 
 | option | against |
 |---|---|
-| Wait until the operator erases by hand | An organiser who withholds the start keeps keys alive for as long as nobody looks |
+| **Wait, warn, and hold the organiser's place, until there is a result or the operator erases** | Keys live for as long as she ignores `/health`, its alert, `status` and her page. It was chosen |
 | Erase on the day | An outage of a few days destroys the count |
 | Erase if the log has no ballots | A host that is cut off cannot know that |
-| **Erase 30 days after a running host first finds it overdue** | An operator who ignores a month of warnings loses her share. It was chosen |
+| Erase 30 days after a running host first finds it overdue | It was built first. Every authority has the same timer, so one stalled board destroys the count at all of them together ([B2700](bugs/B2700.md)) |
 
-The 30 days run from a time on disk, so neither a long outage nor one jump of the clock uses them up.
+Keys that live too long reveal a ballot only if a threshold of them are then stolen, and can be erased on any later day. Keys that are erased too soon cannot be brought back.
 
 **A later close** is an organiser's signed call, of which a host keeps only the latest. Approval has no file of its own: it is the authority's signature on that time, made by `LaterClose`. So the organiser sees what is true, however the operator signed.
 

@@ -712,3 +712,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2541](B2541.md) | Posts go to a dead replica's untried workers | fixed |
 | [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
 | [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |
+| [B2700](B2700.md) | Hosts erase the only keys that can count receipted ballots | fixed |

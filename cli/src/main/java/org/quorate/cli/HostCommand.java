@@ -44,7 +44,6 @@ import picocli.CommandLine.Parameters;
       HostCommand.Agree.class,
       HostCommand.Decline.class,
       HostVoteCommands.Extend.class,
-      HostVoteCommands.Keep.class,
       HostVoteCommands.Erase.class,
       HostVoteCommands.Delete.class
     })

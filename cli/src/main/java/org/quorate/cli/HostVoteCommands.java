@@ -94,19 +94,6 @@ final class HostVoteCommands {
     }
   }
 
-  @Command(
-      name = "keep",
-      description = "Keep the secrets of a vote that has no result, for 30 days from now.")
-  static final class Keep extends OnVote {
-    @Override
-    boolean act(VoteFolder vote) throws IOException {
-      Instant until = vote.ending().keep(Instant.now());
-      System.out.println(
-          "They are kept until " + DisplayText.time(until, vote.request().sketch().zone()) + ".");
-      return true;
-    }
-  }
-
   @Command(name = "erase", description = "Erase a vote's secrets now, even if it has no result.")
   static final class Erase extends OnVote {
     @Mixin private Confirmation confirmation;

@@ -119,7 +119,7 @@ class HostCallsTest {
   }
 
   @Test
-  void aVoteWithNoResultHoldsItsPlaceUntilItIsErasedByHandOrAMonthLate() throws Exception {
+  void aVoteWithNoResultHoldsItsPlaceUntilItIsErasedByHand() throws Exception {
     Vote stuck = all.vote("Stuck", 60).open();
     String id = stuck.shortId();
     all.stop(REPLICAS);
@@ -142,6 +142,11 @@ class HostCallsTest {
     all.stop(two);
     all.ahead = Duration.ofDays(121);
     all.start(two);
+    try (Federation.Asking next = all.vote("Later", 122 * 24 * 60).beginAsking()) {
+      next.await("North refuses: it hosts up to 1 votes");
+    }
+    assertFalse(isErased(stuck, "North"));
+    all.at("North", 0, "erase", id, "--yes");
     stuck.awaitState("North", "erased");
     assertTrue(isErased(stuck, "North") && isErased(stuck, "South"));
 

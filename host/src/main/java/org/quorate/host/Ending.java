@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.quorate.authority.counting.Erasure;
 import org.quorate.base.PendingFile;
@@ -18,13 +17,13 @@ import org.quorate.election.standing.VoteRequest;
 import org.quorate.host.VoteFolder.State;
 
 /**
- * When one vote's secrets are erased at a host, and its folder deleted. Only the operator, or an
- * extension in the log, can put erasing off by more than {@link #WAIT_FOR_RESULT}. Whatever orders
- * a step is on disk before the step begins, and each step is safe to repeat.
+ * When one vote's secrets are erased at a host, and its folder deleted. An authority that may have
+ * helped to cast a ballot erases only with a final result, or at its operator's word. Whatever
+ * orders a step is on disk before the step begins, and each step is safe to repeat.
  */
 public final class Ending {
-  /** It runs from when a running host first finds erasing overdue, so an outage does not use it. */
-  public static final Duration WAIT_FOR_RESULT = Duration.ofDays(30);
+  /** From the day of erasing until a request that came to nothing is deleted. */
+  private static final Duration REQUEST_KEPT = Duration.ofDays(30);
 
   /** A folder that is being deleted has this after its name, and so is no vote's. */
   static final String DELETED = ".deleted";
@@ -39,13 +38,11 @@ public final class Ending {
   }
 
   private final VoteFolder vote;
-  private final TimeFile overdueSince;
   private final Path eraseOrder;
   private final Path deleteOrder;
 
   Ending(VoteFolder vote) {
     this.vote = vote;
-    overdueSince = new TimeFile(vote.dir.resolve("overdue"));
     eraseOrder = vote.dir.resolve("erase");
     deleteOrder = vote.dir.resolve("delete");
   }
@@ -56,15 +53,9 @@ public final class Ending {
     return request.erases().plus(Duration.between(request.sketch().closes(), vote.closes()));
   }
 
-  /** If erasing is overdue, when it will be done with no result. */
-  public Optional<Instant> lastDay() throws IOException {
-    Instant day = day();
-    return vote.state() == State.RUNNING
-        ? overdueSince
-            .read()
-            .filter(since -> !since.isBefore(day))
-            .map(it -> it.plus(WAIT_FOR_RESULT))
-        : Optional.empty();
+  /** Whether its secrets outlive their day, since the count may still need them. */
+  boolean isOverdue(Instant now) throws IOException {
+    return due(now) == Step.AWAIT_RESULT;
   }
 
   Step due(Instant now) throws IOException {
@@ -72,7 +63,7 @@ public final class Ending {
     State state = vote.state();
     if (Files.exists(vote.erased)) {
       // Its request is refused from its close, so a replay cannot bring it back.
-      boolean isForgotten = !vote.isSetUp() && now.isAfter(day().plus(WAIT_FOR_RESULT));
+      boolean isForgotten = !vote.isSetUp() && now.isAfter(day().plus(REQUEST_KEPT));
       return isForgotten || Files.exists(deleteOrder) ? Step.DELETE : Step.NONE;
     }
     if (state == State.WITHDRAWN || Files.exists(eraseOrder)) {
@@ -82,21 +73,8 @@ public final class Ending {
     if (now.isBefore(canRun ? day() : request.sketch().closes())) {
       return Step.NONE;
     }
-    if (state != State.RUNNING || !request.authorities().contains(vote.self)) {
-      return Step.ERASE;
-    }
-    if (lastDay().isEmpty()) {
-      overdueSince.write(now);
-    }
-    return now.isBefore(lastDay().orElseThrow()) ? Step.AWAIT_RESULT : Step.ERASE_WITHOUT_RESULT;
-  }
-
-  /** The operator's word to wait for a result afresh. Returns the new last day. */
-  public Instant keep(Instant now) throws IOException {
-    Require.that(lastDay().isPresent(), "the erasing of that vote is not overdue.");
-    Require.that(!Files.exists(eraseOrder), "that vote's secrets are being erased.");
-    overdueSince.write(now);
-    return now.plus(WAIT_FOR_RESULT);
+    boolean awaitsCount = state == State.RUNNING && request.authorities().contains(vote.self);
+    return awaitsCount ? Step.AWAIT_RESULT : Step.ERASE;
   }
 
   /** The operator's word to erase now, with or without a result. The service carries it out. */
@@ -120,7 +98,7 @@ public final class Ending {
    */
   void erase(boolean needsResult) throws IOException {
     if (!needsResult || !vote.isSetUp()) {
-      // So that neither `keep` nor a clock that is set back can stop it halfway.
+      // So that a clock that is set back cannot stop it halfway.
       orderErasing();
     }
     if (!vote.isSetUp()) {

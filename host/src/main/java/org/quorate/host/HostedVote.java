@@ -19,7 +19,6 @@ import org.quorate.base.Json;
 import org.quorate.base.Require;
 import org.quorate.boardclient.health.CountedDeadline;
 import org.quorate.boardclient.reading.Outcome;
-import org.quorate.election.DisplayText;
 import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
 import org.quorate.election.standing.ExtensionCall;
@@ -405,10 +404,8 @@ final class HostedVote implements AutoCloseable {
       case NONE -> {}
       case AWAIT_RESULT ->
           found.add(
-              "erasing is overdue, since its counter has no final result. Its secrets are erased anyway on %s, unless you run `quorate host keep %s`."
-                  .formatted(
-                      DisplayText.time(ending.lastDay().orElseThrow(), request.sketch().zone()),
-                      folder.shortId()));
+              "erasing is overdue, since its counter has no final result. Its secrets are kept for the count. If it will never be counted, run `quorate host erase %s`."
+                  .formatted(folder.shortId()));
       case ERASE -> erase(true);
       case ERASE_WITHOUT_RESULT -> erase(false);
       case DELETE -> {

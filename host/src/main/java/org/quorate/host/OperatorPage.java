@@ -173,11 +173,6 @@ final class OperatorPage implements AutoCloseable {
             vote.extension().decline(closes(form));
             yield List.of("You have declined the later close.");
           }
-          case "keep" -> {
-            var _ = vote.ending().keep(service.now());
-            yield List.of(
-                "Its secrets are kept for %d days.".formatted(Ending.WAIT_FOR_RESULT.toDays()));
-          }
           case "erase" -> {
             vote.ending().orderErasing();
             yield List.of("Its secrets are being erased.");

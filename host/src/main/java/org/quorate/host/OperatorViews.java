@@ -196,15 +196,11 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
               vote.shortId(),
               later.closes().toEpochMilli()));
     }
-    Instant last = vote.ending().lastDay().orElse(null);
-    if (last != null) {
+    if (vote.ending().isOverdue(service.now())) {
       parts.add(
           Html.of(
-              """
-              <section>%s<p>It has no result, and its day of erasing has passed. Its secrets will be erased on <strong>%s</strong>, after which your authority cannot help to count it.</p>
-              <form method="post" action="%s%s"><button name="do" value="keep">Keep them for %s days from now</button></form></section>
-              """,
-              heading, time(vote, last), root, vote.shortId(), Ending.WAIT_FOR_RESULT.toDays()));
+              "<section>%s<p>It has no result, and its day of erasing has passed. Its secrets are kept, since the count needs them. Ask %s why, and erase them if it will never be counted.</p></section>",
+              heading, request.organiser().name()));
     }
     return Html.all(parts);
   }

@@ -243,32 +243,38 @@ class InterruptedSetUpTest {
     }
   }
 
+  /** B2700. Its board may be down, or its disk quota full, with receipted ballots in the log. */
   @Test
-  void erasingWaitsAMonthForAResultAndOnceBegunSurvivesAKillAndAClockThatIsSetBack()
-      throws IOException {
+  void noTimeErasesTheSecretsOfAVoteWithNoResult() throws IOException {
+    bringAll(Stage.WANTS_ESCROW_KEYS, Stage.WANTS_SIGNATURES, Stage.SET_UP);
+    for (int days : List.of(0, 31, 365, 36_500)) {
+      Instant now = request.erases().plus(Duration.ofDays(days));
+      assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(0, now), days + " days late");
+    }
+    assertFalse(AuthorityKeyring.read(folder(0).authorityKeys).secrets().isErased());
+    assertTrue(folder(0).state().isLive());
+  }
+
+  @Test
+  void erasingWaitsForAResultAndOnceBegunSurvivesAKillAndAClockThatIsSetBack() throws IOException {
     bringAll(Stage.WANTS_ESCROW_KEYS, Stage.WANTS_SIGNATURES, Stage.SET_UP);
     assertRefused("members may have voted", () -> folder(0).noteWithdrawn());
     // The hosts have been down for a year.
     Instant back = request.erases().plus(Duration.ofDays(365));
-    Instant last = back.plus(Ending.WAIT_FOR_RESULT);
     for (int host = 0; host < 3; host++) {
       assertEquals(Ending.Step.NONE, finishEnding(host, request.erases().minusSeconds(1)));
       assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(host, back));
-      assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(host, last.minusSeconds(1)));
     }
-    Instant kept = folder(0).ending().keep(last.minusSeconds(1));
-    assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(0, last));
-    assertFalse(AuthorityKeyring.read(folder(0).authorityKeys).secrets().isErased());
-    finishEnding(0, kept);
+    folder(0).ending().orderErasing();
+    finishEnding(0, back);
 
     // One is killed once it has decided, and one once its key file is erased.
     folder(1).ending().orderErasing();
     folder(2).ending().orderErasing();
     AuthorityKeyring.erase(folder(2).authorityKeys);
-    assertRefused("being erased", () -> folder(1).ending().keep(last));
     for (int host = 0; host < 3; host++) {
       finishEnding(host, Asked.NOW);
-      assertEquals(Ending.Step.NONE, finishEnding(host, kept));
+      assertEquals(Ending.Step.NONE, finishEnding(host, back));
       assertEquals(VoteFolder.State.ERASED, folder(host).state());
       assertTrue(AuthorityKeyring.read(folder(host).authorityKeys).secrets().isErased());
       assertArrayEquals(manifest(3), manifest(host));
