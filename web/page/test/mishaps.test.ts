@@ -227,7 +227,8 @@ test("a saved ballot reaches a board that has moved", async () => {
   await watcher.clock.setFixedTime(Date.now());
   await outlastStalls(watcher);
   await eventually("the authorities' word that they serve", () =>
-    quorate("status", "--election", cluster.election),
+    // With 3, voting goes on with no node to spare.
+    quorate("status", "--election", cluster.election).catch(({ code }) => code === 3),
   );
   // The authorities answer only once the old address and the site have both had nothing for it.
   const inVain = Promise.all([
