@@ -712,4 +712,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2541](B2541.md) | Posts go to a dead replica's untried workers | fixed |
 | [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
 | [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |
+| [B2680](B2680.md) | The desk lists an extended vote as over, and gives confusing advice during an outage | fixed |
+| [B2681](B2681.md) | A desk that has just started records an outage that did not happen | fixed |
+| [B2682](B2682.md) | The scrutineer's report doubles the wait that an outage caused | fixed |
 | [B2700](B2700.md) | Hosts erase the only keys that can count receipted ballots | fixed |

@@ -42,6 +42,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.standing.OrganiserKey;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.mail.MailServer;
+import org.quorate.setup.HostedSetUp;
 import org.subethamail.smtp.server.SMTPServer;
 
 /** One desk holds many votes on five standing services, all in this JVM and by one clock. */
@@ -315,6 +316,44 @@ class StandingDeskTest {
     assertEquals(
         Set.of("election.toml", "put-away", "site"), Set.of(annual.folder.toFile().list()));
     assertHolds("Who sits for Hill?", annual.site("/result/result.html"));
+  }
+
+  /** B2680. */
+  @Test
+  void aVoteExtendedDuringAnOutageIsListedAsOpenUntilItsNewDeadline() throws Exception {
+    all.start(Federation.REPLICAS);
+    Vote shed = begin("Shed").withMembers();
+    shed.ask(30, "question1_text", "A shed?");
+    shed.awaitCodes();
+    shed.mailCodes();
+    String control = shed.base + "/control";
+    Eventually.says("Replicas working: 4 of 4.", () -> officer.get(control));
+    List<String> failing = List.of("West", "East");
+    all.stop(failing);
+    Eventually.says("Members cannot vote.", () -> officer.get(control));
+    String later = SmallElection.inMinutes(120);
+    officer.post(control, "action", "extend", "closes", later);
+    String id =
+        HostedSetUp.sentRequest(shed.folder.resolve("election"))
+            .orElseThrow()
+            .idHex()
+            .substring(0, 16);
+    for (String name : List.of("North", "South")) {
+      Eventually.says("A later close waits", () -> all.at(name, 0, "status"));
+      Cli.attempt("host", "extend", id, "--yes", "--data", dir.resolve(name));
+    }
+    Eventually.says("Enough have approved.", () -> officer.get(control));
+    String page = Eventually.says("2 of 4. 1 must come back.", () -> officer.get(control));
+    assertFalse(page.contains("The board needs"), page);
+
+    all.start(failing);
+    Eventually.says("(extended)", () -> officer.get(control));
+    stopDesk();
+    all.stop(Federation.REPLICAS);
+    all.ahead = Duration.ofMinutes(60);
+    start();
+    assertHolds("Open, unless it was closed early", officer.get("/votes"));
+    assertHolds(later.replace('T', ' ').substring(0, 16), officer.page);
   }
 
   @Test

@@ -38,6 +38,15 @@ record OfficerPages(
         .orElse(List.of());
   }
 
+  /** Whether the headlines already say that too few nodes work, and which. */
+  boolean lacksNodes() {
+    return control
+        .flatMap(pages -> pages.room().status())
+        .map(ClusterStatus::outlook)
+        .filter(now -> now.authorities().spare() < 0 || now.replicas().spare() < 0)
+        .isPresent();
+  }
+
   /** Returns false if the control room has no such page for her. */
   boolean serveControl(PageCall call, Staff staff) throws IOException {
     return staff.isOfficer() && control.isPresent() && control.get().serve(call, staff);

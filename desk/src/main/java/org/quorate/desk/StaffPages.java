@@ -67,6 +67,7 @@ final class StaffPages implements SignInPages.Inside {
     if (open != null) {
       open.clerk.fillFrame(call);
       call.model.put("problems", open.officer.problems());
+      call.model.put("lacksNodes", open.officer.lacksNodes());
     }
   }
 

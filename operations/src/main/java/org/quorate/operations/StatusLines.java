@@ -29,8 +29,7 @@ record StatusLines(List<Node> authorities) {
   /** A line that has only just formed has not moved yet either. */
   private static final Duration STANDS_STILL_AFTER = Duration.ofSeconds(5);
 
-  private static final String ADVICE =
-      " Agree on a later close now: see `quorate election extend --help`.";
+  static final String ADVICE = " Extend the vote now.";
 
   private static Stream<LineStatus> lines(Node authority) {
     return authority.parts().stream().map(Part::line).filter(Objects::nonNull);

@@ -55,6 +55,9 @@ public final class StatusTable {
       lines.addAll(status.claims());
       lines.addAll(status.problems());
     }
+    if (status.problems().stream().anyMatch(problem -> problem.endsWith(StatusLines.ADVICE))) {
+      lines.add("For that, see `quorate election extend --help`.");
+    }
     return lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 

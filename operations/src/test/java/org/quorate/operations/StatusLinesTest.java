@@ -109,7 +109,7 @@ class StatusLinesTest {
   }
 
   private static boolean advisesExtension(ClusterStatus status) {
-    return status.problems().stream().anyMatch(problem -> problem.contains("election extend"));
+    return status.problems().stream().anyMatch(problem -> problem.contains("Extend the vote"));
   }
 
   private static List<State> states(ClusterStatus status) {
@@ -154,6 +154,10 @@ class StatusLinesTest {
 
     LineStatus stuck = line(-1, "board");
     assertTrue(table(ask(Duration.ofMinutes(10), stuck, stuck, stuck)).contains("is not moving"));
+    // B2680. The desk shows the problems to an officer, who has no shell.
+    ClusterStatus stopped = ask(Duration.ofMinutes(10), stuck, stuck, stuck);
+    assertFalse(stopped.problems().toString().contains("quorate"));
+    assertTrue(table(stopped).contains("quorate election extend"));
     LineStatus lie = line(Long.MAX_VALUE - 1, "cpu");
     assertFalse(advisesExtension(ask(Duration.ofSeconds(1), lie, EMPTY, EMPTY)));
   }

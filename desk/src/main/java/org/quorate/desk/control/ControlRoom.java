@@ -60,6 +60,7 @@ public final class ControlRoom implements Closeable {
   final Manifest manifest;
   final InstantSource clock;
   final History history;
+  final SeenDeadline deadline;
   final ExtensionAsking extension;
   private final RegisterSession desk;
   private final Settings settings;
@@ -79,9 +80,8 @@ public final class ControlRoom implements Closeable {
     manifest = desk.board().manifest();
     clock = desk.clock();
     office = OfficeSigner.of(desk);
-    folder =
-        PendingFile.createFolder(
-            desk.turns().path().resolveSibling("control-" + manifest.idHex().substring(0, 8)));
+    folder = PendingFile.createFolder(folderBeside(desk.turns().path(), manifest));
+    deadline = new SeenDeadline(desk.turns().path(), manifest);
     lists = PendingFile.createFolder(folder.resolve("lists"));
     PathUtils.cleanDirectory(lists);
     Optional<VoteRequest> hosted = HostedSetUp.sentRequest(desk.election());
@@ -93,6 +93,10 @@ public final class ControlRoom implements Closeable {
         key == null ? null : hosted.map(vote -> new HostCalls(nodes, key, vote)).orElse(null);
     extension =
         new ExtensionAsking(folder.resolve("extension"), office, hosts, watch::latest, clock);
+  }
+
+  static Path folderBeside(Path secret, Manifest manifest) {
+    return secret.resolveSibling("control-" + manifest.idHex().substring(0, 8));
   }
 
   /** Empty for the first few seconds at most. */
@@ -137,11 +141,12 @@ public final class ControlRoom implements Closeable {
     rehearsal().ifPresent(Rehearsal::stop);
   }
 
-  private void saw(ClusterStatus status, Instant now) {
+  private void saw(ClusterStatus status, Instant now) throws IOException {
     if (status.phase() != ClusterStatus.Phase.NOT_OPEN) {
       stopRehearsal();
     }
     history.note(status, now);
+    deadline.note(status.deadline());
   }
 
   boolean hasSite() {

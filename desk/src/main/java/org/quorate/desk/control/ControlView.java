@@ -145,7 +145,9 @@ public final class ControlView {
         room.hasResult()
             || known.filter(one -> one.phase() == ClusterStatus.Phase.CLOSED).isPresent();
     model.put("isOver", isOver);
-    Instant deadline = known.map(ClusterStatus::deadline).orElse(definition.closes());
+    // With no replica to ask, the status has only the planned close.
+    Instant seen = room.deadline.get();
+    Instant deadline = known.map(ClusterStatus::deadline).filter(seen::isBefore).orElse(seen);
     model.put(
         "suggested", time((deadline.isAfter(now) ? deadline : now).plus(Duration.ofHours(1))));
     model.put(
@@ -315,11 +317,12 @@ public final class ControlView {
               "detail", reply != null && state == HostCalls.State.REFUSED ? reply.words() : ""));
     }
     boolean isHosted = room.extension.hosts != null;
+    String next = isHosted ? "extension_hosted" : "extension_send";
     return Map.of(
         "summary",
         say("extension_asked", time(open.call().closes()), signed, definition.threshold()),
         "hint",
-        say(isHosted ? "extension_hosted" : "extension_send"),
+        say(signed >= definition.threshold() ? "extension_enough" : next),
         "command",
         isHosted
             ? ""

@@ -27,6 +27,9 @@ final class History implements AutoCloseable {
   /** Looks further apart than this were interrupted, as by a machine's sleep. */
   private static final long LONGEST_GAP = 10_000;
 
+  /** A new watch gets so many looks to connect, in which silence may be its own fault. */
+  private static final int FIRST_LOOKS = 10;
+
   private static final long LONG_WAIT = 5_000;
   private static final int WORST_WAITS = 5;
 
@@ -38,6 +41,11 @@ final class History implements AutoCloseable {
 
   /** When this run last looked, or -1. */
   private long lookedAt = -1;
+
+  private int firstLooks;
+
+  /** When this run last found that members could not vote. */
+  private long failedAt;
 
   History(Disk disk, String election) {
     log =
@@ -51,9 +59,16 @@ final class History implements AutoCloseable {
     if (last != null && (now <= last.to() || (isOver(last) && status.size() == 0))) {
       return;
     }
+    Service service = status.outlook().service();
+    if (service == Service.STOPPED || service == Service.UNSEEN) {
+      failedAt = now;
+      if (lookedAt < 0 && firstLooks++ < FIRST_LOOKS) {
+        return;
+      }
+    }
     long from = lookedAt >= 0 && now - lookedAt <= LONGEST_GAP ? lookedAt : now;
     lookedAt = now;
-    Span look = Span.of(from, now, status, last == null ? 0 : last.ballots());
+    Span look = Span.of(from, now, status, last == null ? 0 : last.ballots(), now - failedAt);
     if (status.phase() == ClusterStatus.Phase.NOT_OPEN
         || (last != null && isOver(last) && isOver(look))) {
       return;
@@ -148,11 +163,12 @@ final class History implements AutoCloseable {
     return joined;
   }
 
+  /** In whole seconds, so that the report's times and lengths add up. */
   private static Optional<Spell> within(Spell hours, long from, long to) {
-    long start = Math.max(from, hours.from().toEpochMilli());
-    long end = Math.min(to, hours.to().toEpochMilli());
+    long start = Math.max(from, hours.from().toEpochMilli()) / 1000;
+    long end = Math.min(to, hours.to().toEpochMilli()) / 1000;
     return start < end
-        ? Optional.of(new Spell(Instant.ofEpochMilli(start), Instant.ofEpochMilli(end)))
+        ? Optional.of(new Spell(Instant.ofEpochSecond(start), Instant.ofEpochSecond(end)))
         : Optional.empty();
   }
 

@@ -16,17 +16,23 @@ import org.quorate.operations.Outlook.Service;
  */
 record Span(
     long from, long to, Service service, long ballots, long waitMs, long waiting, int busy) {
-  /** One look. It covers the time since the one before. */
-  static Span of(long from, long to, ClusterStatus status, long ballotsBefore) {
+  /**
+   * One look. It covers the time since the one before.
+   *
+   * @param sinceOutage for how long members have been able to vote
+   */
+  static Span of(long from, long to, ClusterStatus status, long ballotsBefore, long sinceOutage) {
     LineForecast line = status.outlook().line();
     // In a lull, servers still quote the last receipts' time.
-    boolean givesReceipts = status.ballots() > ballotsBefore;
+    long receipt = status.ballots() > ballotsBefore ? Math.max(0, line.receiptMs()) : 0;
+    // An outage holds some members in the line and others at the board, and nobody twice.
+    long wait = Math.max(receipt, line.waitMs() + Math.min(receipt, sinceOutage));
     return new Span(
         from,
         to,
         status.outlook().service(),
         status.size() == 0 ? ballotsBefore : status.ballots(),
-        line.waitMs() + (givesReceipts ? Math.max(0, line.receiptMs()) : 0),
+        wait,
         line.waiting(),
         Math.clamp(line.busy(), 0, 100));
   }

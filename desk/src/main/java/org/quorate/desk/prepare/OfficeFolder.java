@@ -33,6 +33,7 @@ import org.quorate.voter.site.Picture;
 public final class OfficeFolder implements AutoCloseable {
   static final String ELECTION_FILE = "election.toml";
   static final String ASKING = "election.pending";
+  static final String SECRET = "roll.secret";
   static final String PICTURES = "pictures";
   private static final String CODES = "codes.csv";
   private static final String SENT_LOG = "mail.sent";
@@ -76,7 +77,7 @@ public final class OfficeFolder implements AutoCloseable {
     this.site = site;
     electionFile = folder.resolve(ELECTION_FILE);
     election = folder.resolve("election");
-    secret = folder.resolve("roll.secret");
+    secret = folder.resolve(SECRET);
     codes = folder.resolve(CODES);
     sentLog = folder.resolve(SENT_LOG);
     letters = folder.resolve("letters");

@@ -5,14 +5,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import org.quorate.desk.control.SeenDeadline;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Zones;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 
 /**
  * What a vote's folder says of it. Reading it asks no node, and opens no register.
  *
- * @param closes the planned close, as a local time
+ * @param closes the deadline, with any extension that the desk has seen, as a local time
  * @param members as at the set-up, or 0 if they have not been counted
  * @param trouble empty unless it is damaged
  */
@@ -41,13 +43,14 @@ public record VoteSummary(
         int members = draft.top.path("members").asInt(0);
         return new VoteSummary(name, draft.title(), stage, draft.get("closes"), members, "");
       }
-      Definition signed = ElectionFolder.readManifest(site).definition();
+      Manifest manifest = ElectionFolder.readManifest(site);
+      Definition signed = manifest.definition();
+      Instant closes = new SeenDeadline(dir.resolve(OfficeFolder.SECRET), manifest).get();
       return new VoteSummary(
           name,
           signed.title(),
-          desk.isPutAway(name) ? Stage.IS_PUT_AWAY : stageOf(signed, dir, site, now),
-          DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm")
-              .format(Zones.at(signed.closes(), signed.zone())),
+          desk.isPutAway(name) ? Stage.IS_PUT_AWAY : stageOf(signed, closes, dir, site, now),
+          DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm").format(Zones.at(closes, signed.zone())),
           signed.members(),
           "");
     } catch (IOException | RuntimeException e) {
@@ -59,11 +62,12 @@ public record VoteSummary(
     return Files.exists(desk.folderOf(name).resolve(OfficeFolder.ASKING));
   }
 
-  private static Stage stageOf(Definition signed, Path dir, Path site, Instant now) {
+  private static Stage stageOf(
+      Definition signed, Instant closes, Path dir, Path site, Instant now) {
     if (Files.exists(site.resolve("result"))) {
       return Stage.HAS_RESULT;
     }
-    if (now.isAfter(signed.closes())) {
+    if (now.isAfter(closes)) {
       return Stage.AWAITS_RESULT;
     }
     if (!OfficeFolder.hasSentAny(dir)) {

@@ -30,6 +30,7 @@ class HistoryTest {
 
   @TempDir Path dir;
   private long ballots;
+  private int receiptMs;
 
   private History open() throws IOException {
     return new History(new FolderDisk(dir), "election");
@@ -42,7 +43,8 @@ class HistoryTest {
   /** A look in each of these seconds. */
   private void watch(History history, int from, int to, Service service, int rate, long waitMs) {
     Margin margin = new Margin(1, 1, List.of());
-    LineForecast line = new LineForecast(LineForecast.Ending.NO_LINE, 0, waitMs, 0, 0, 50, 0);
+    LineForecast line =
+        new LineForecast(LineForecast.Ending.NO_LINE, 0, waitMs, 0, 0, 50, receiptMs);
     Outlook outlook =
         new Outlook(
             service, margin, margin, line, new BrowserReach(Set.of(), Map.of(), List.of(), false));
@@ -94,6 +96,53 @@ class HistoryTest {
               new Scrutiny.Wait(spell(124, 140), 24_000),
               new Scrutiny.Wait(spell(143, 150), 6_000)),
           told.longestWaits());
+    }
+  }
+
+  /** B2681. */
+  @Test
+  void aWatchThatIsStillConnectingSeesNoOutage() throws IOException {
+    try (History history = open()) {
+      watch(history, 0, 1, Service.UNSEEN, 0, 0);
+      watch(history, 2, 4, Service.STOPPED, 0, 0);
+      watch(history, 5, 6, Service.VOTING, 0, 0);
+      watch(history, 7, 9, Service.STOPPED, 0, 0);
+    }
+    try (History history = open()) {
+      watch(history, 20, 60, Service.STOPPED, 0, 0);
+      Scrutiny.DesksWord told = history.tell(CODES, OPENS, OPENS.plusSeconds(60));
+      assertEquals(List.of(spell(6, 9), spell(30, 60)), told.stopped());
+      assertEquals(List.of(), told.unseen());
+      assertEquals(List.of(spell(0, 5), spell(9, 30)), told.unwatched());
+    }
+  }
+
+  /** B2682. */
+  @Test
+  void anOutageThatHeldBothTheLineAndTheBoardCountsOnce() throws IOException {
+    try (History history = open()) {
+      watch(history, 0, 20, Service.VOTING, 20, 0);
+      watch(history, 21, 100, Service.STOPPED, 0, 0);
+      receiptMs = 81_000;
+      watch(history, 101, 101, Service.VOTING, 20, 80_000);
+      receiptMs = 3_000;
+      watch(history, 102, 120, Service.VOTING, 20, 0);
+      watch(history, 121, 130, Service.VOTING, 20, 9_000);
+      assertEquals(
+          List.of(81_000L, 12_000L),
+          history.tell(CODES, OPENS, OPENS.plusSeconds(130)).longestWaits().stream()
+              .map(Scrutiny.Wait::longestMs)
+              .toList());
+    }
+  }
+
+  @Test
+  void itTellsWholeSeconds() throws IOException {
+    try (History history = open()) {
+      watch(history, 5, 9, Service.VOTING, 0, 0);
+      assertEquals(
+          List.of(spell(0, 5), spell(9, 20)),
+          history.tell(CODES, OPENS, OPENS.plusMillis(20_400)).unwatched());
     }
   }
 
