@@ -71,11 +71,18 @@ public final class Door {
     private final long source;
     private final Waiter<Pass> waiter;
 
+    private volatile boolean hasSeat = true;
+
     private Pass(WaitingLine<Pass> line, Turn turn, long source, boolean hasCast) {
       this.line = line;
       this.turn = turn;
       this.source = source;
       waiter = line.join(this, source, hasCast, millis.getAsLong());
+    }
+
+    /** False if her handshake went ahead without a seat, so that an open must still wait. */
+    boolean hasSeat() {
+      return hasSeat;
     }
 
     /** False if her turn has come, or she has been refused. */
@@ -165,6 +172,15 @@ public final class Door {
 
   /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */
   public Pass join(Entrance entrance, long source, Turn turn) {
+    return join(entrance, source, turn, false);
+  }
+
+  /** The same for a handshake, which {@link WaitingLine#passesUnseated may need no seat}. */
+  Pass joinForHandshake(Entrance entrance, long source, Turn turn) {
+    return join(entrance, source, turn, true);
+  }
+
+  private Pass join(Entrance entrance, long source, Turn turn, boolean isHandshake) {
     List<Runnable> due = new ArrayList<>(1);
     Pass pass;
     synchronized (this) {
@@ -173,6 +189,10 @@ public final class Door {
       long before = line.given();
       boolean wasEmpty = line.size() == 1;
       advance(line, due);
+      if (isHandshake && line.passesUnseated(pass.waiter, millis.getAsLong())) {
+        pass.hasSeat = false;
+        due.add(() -> turn.take(pass));
+      }
       if (entrance != Entrance.SIDE && !(wasEmpty && line.given() > before)) {
         keptWaiting++;
       }

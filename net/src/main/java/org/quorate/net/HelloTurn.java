@@ -25,7 +25,7 @@ final class HelloTurn implements Door.Turn {
       return;
     }
     Entrance entrance = port.keys.entrance(name);
-    pass = door.join(entrance, connection.source, this);
+    pass = door.joinForHandshake(entrance, connection.source, this);
     connection.cameBy(entrance, pass);
   }
 

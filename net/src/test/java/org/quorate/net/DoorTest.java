@@ -123,6 +123,13 @@ class DoorTest {
   }
 
   @Test
+  void oneWhoHasPressedCastGetsAHandshakeAtAShutDoorButHasNotWaited() {
+    shut();
+    assertEquals("false", ask(client.withOwnConnections(), Entrance.CAST).join().text());
+    assertEquals(0, door.state().given());
+  }
+
+  @Test
   void aShutDoorStopsNeitherAPeerNorACommandNorAMemberWhoIsInside() throws Exception {
     ClientScope inside = client.withOwnConnections();
     ask(inside, Entrance.MEMBER).join();

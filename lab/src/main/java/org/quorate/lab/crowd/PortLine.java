@@ -56,10 +56,12 @@ final class PortLine {
           leave.remove(connection);
           port.shakeHands(connection, begun);
         };
-    Runnable place =
-        join(connection.voter, connection.goesFirst, take, () -> port.shed(connection));
-    if (!connection.admitted && !connection.closedByServer) {
-      leave.put(connection, place);
+    var place = enter(connection.voter, connection.goesFirst, take, () -> port.shed(connection));
+    if (line.passesUnseated(place, crowd.now())) {
+      connection.hasSeat = false;
+      seat(place);
+    } else if (!connection.admitted && !connection.closedByServer) {
+      leave.put(connection, () -> line.hangUp(place, crowd.now()));
     }
   }
 
@@ -72,17 +74,26 @@ final class PortLine {
 
   /** Gives the task by which she leaves the line. Each member has a network of her own. */
   Runnable join(CrowdMember voter, boolean hasCast, Consumer<Runnable> take, Runnable refuse) {
+    var place = enter(voter, hasCast, take, refuse);
+    return () -> line.hangUp(place, crowd.now());
+  }
+
+  private WaitingLine.Waiter<Turn> enter(
+      CrowdMember voter, boolean hasCast, Consumer<Runnable> take, Runnable refuse) {
     line.trust(voter.member, crowd.now());
     var place = line.join(new Turn(take, refuse), voter.member, hasCast, crowd.now());
     advance();
     keptWaiting += line.size() > 0 ? 1 : 0;
-    return () -> line.hangUp(place, crowd.now());
+    return place;
+  }
+
+  private void seat(WaitingLine.Waiter<Turn> waiter) {
+    waiter.who.take.accept(() -> seats.begun(waiter, crowd.now()));
   }
 
   private void advance() {
     for (WaitingLine.Waiter<Turn> next; (next = line.next(crowd.now())) != null; ) {
-      WaitingLine.Waiter<Turn> seated = next;
-      seated.who.take.accept(() -> seats.begun(seated, crowd.now()));
+      seat(next);
     }
     line.trim(crowd.now()).forEach(out -> out.who.refuse.run());
     if (!looking && line.size() > 0) {

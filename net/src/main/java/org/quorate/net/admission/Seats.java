@@ -6,8 +6,8 @@ import java.util.Set;
 
 /**
  * A port's one limit on its work. A seat is lent to each caller whose turn has come, and held by
- * each request that is being worked on. Only a loan needs a free seat, so no admitted member waits
- * for one. A loan ends by time alone, so no idle or slow client keeps one.
+ * each request that is being worked on. Only a loan waits for a free seat, so no admitted member
+ * waits for one. A loan ends by time alone, so no idle or slow client keeps one.
  *
  * <p>There are as many seats as members were served in a second, at the best recent rate, and some
  * spare ones while there is spare CPU. So the work in hand takes about a second on any machine,
@@ -35,9 +35,13 @@ public final class Seats {
   /** While late posts would take every seat, one is lent this seldom. */
   private static final int TRY_BOARD = 2_000;
 
+  /** The rate of loans that needed no free seat is taken over this long. */
+  private static final int PASSES_OVER = 1_000;
+
   private final int spare;
   private final int cores;
   private final RecentCount served = new RecentCount();
+  private final RecentCount passed = new RecentCount();
   private final Set<Object> starting = new HashSet<>();
 
   /** When each loan that has begun ends, the earliest first. */
@@ -62,10 +66,14 @@ public final class Seats {
 
   /** It may be more than {@link #count}. */
   public int taken(long now) {
+    endLoans(now);
+    return starting.size() + lent.size() + held + heldByPosts(now);
+  }
+
+  private void endLoans(long now) {
     while (!lent.isEmpty() && lent.firstEntry().getValue() <= now) {
       untrusted.remove(lent.pollFirstEntry().getKey());
     }
-    return starting.size() + lent.size() + held + heldByPosts(now);
   }
 
   /** Now and then posts leave one seat, since only a new ballot can show that the board moves. */
@@ -114,10 +122,26 @@ public final class Seats {
   }
 
   boolean isOneFree(long now) {
-    int count = count(now);
-    return taken(now) < count
-        && starting.size() < STARTING_PER_CORE * cores
-        && starting.size() + lent.size() < Math.max(LEAST_PER_CORE, count) / LOANS_SHARE;
+    return taken(now) < count(now) && hasRoomForLoan(now);
+  }
+
+  private boolean hasRoomForLoan(long now) {
+    endLoans(now);
+    return starting.size() < STARTING_PER_CORE * cores
+        && starting.size() + lent.size() < Math.max(LEAST_PER_CORE, count(now)) / LOANS_SHARE;
+  }
+
+  /**
+   * Whether a loan may be made though no seat is free. Each second allows as many as there are
+   * seats, which is about one for each member whom it serves.
+   */
+  boolean mayPass(long now) {
+    return passed.perMilli(PASSES_OVER, now) * 1_000 < count(now) && hasRoomForLoan(now);
+  }
+
+  void pass(Object caller, long now) {
+    passed.add(now);
+    starting.add(caller);
   }
 
   boolean hasRoomForUntrusted() {

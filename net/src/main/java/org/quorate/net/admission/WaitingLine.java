@@ -136,6 +136,21 @@ public final class WaitingLine<T> {
     return next;
   }
 
+  /**
+   * Lets one who has just joined for a handshake go on at once with no seat, if she has pressed
+   * Cast and {@link Seats} can spare the CPU. She may only have a ballot to post. An open of hers
+   * must join again, which costs her no place. She owes {@link Seats#begun}.
+   */
+  public boolean passesUnseated(Waiter<T> waiter, long now) {
+    if (!hurried.contains(waiter) || !sources.isTrusted(waiter.source) || !seats.mayPass(now)) {
+      return false;
+    }
+    seats.pass(waiter, now);
+    leave(waiter, now);
+    sources.charge(waiter.source, now);
+    return true;
+  }
+
   private @Nullable Waiter<T> choose() {
     Waiter<T> oldest = sources.oldestTrusted();
     Waiter<T> untrusted = seats.hasRoomForUntrusted() ? sources.nextUntrusted() : null;

@@ -86,6 +86,32 @@ class WaitingLineTest {
   }
 
   @Test
+  void handshakesAfterCastNeedNoFreeSeatUpToOneASecondForEachSeat() {
+    var line = line(12, 1_000);
+    IntStream.range(0, 12).forEach(_ -> line.seats.hold());
+    assertFalse(line.passesUnseated(fromHome(line, 0, false), now));
+    int passed = 0;
+    for (int member = 1; now < 10_000; member++, now += 20) {
+      Waiter<Integer> waiter = fromHome(line, member, true);
+      if (line.passesUnseated(waiter, now)) {
+        line.seats.begun(waiter, now);
+        passed++;
+      }
+      assertEquals(List.of(), seat(line));
+    }
+    assertEquals(120, passed, 15);
+    assertEquals(501 - passed, line.size());
+  }
+
+  @Test
+  void aSourceWithNoCreditGetsNoHandshakeWithoutASeat() {
+    var line = line(12, 1_000);
+    IntStream.range(0, 12).forEach(_ -> line.seats.hold());
+    IntStream.range(0, 4).forEach(_ -> line.join(FLOOD, EMPLOYER, true, now));
+    assertFalse(line.passesUnseated(line.join(FLOOD, EMPLOYER, true, now), now));
+  }
+
+  @Test
   void whenAllClaimToHavePressedCastTheOrderIsThatOfTheirComing() {
     var line = line(1, 100);
     IntStream.range(0, 6).forEach(i -> fromHome(line, i, true));
