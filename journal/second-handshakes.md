@@ -35,6 +35,9 @@ The table is of `quorate crowd --small tight-uneven` at three loads, seed 1, one
 
 If all of the gone count, the proven wait of four is the longest, and nobody leaves a slow authority. Half keeps it the median of those that are left, so one figure serves both uses. The returning server's gain was not measured by itself.
 
+**On 128 cores,** a later run of the same workload had these three changes. With three sites down its members made 1.0 to 1.1 tries, and the whole run 1.34 handshakes a visit. Its board was then the bound, and its generators kept up, so the runs differ in more than this.
+In its calm minute 1 to 7% of members still missed an ack and greeted three others. That is now the largest source of spare handshakes.
+
 **An earlier wrong guess.** [The lights](lights.md#the-format) rejected "the shorter of two" because two servers would herd. Comparing with the shortest is the same for two, and worse for more.
 
 ## A sealer that dies while it holds her post
@@ -60,6 +63,29 @@ What is left over 1 s is the board's own tail. The gain grows with the board's s
 | Greeting three others whenever a receipt is late | The board pauses just as sites fail, so every member would |
 | Posting to three others, with no greeting | It saves 60 ms, and gives the board and the servers three copies |
 | Connecting to another server during her review, once the lights show her sealer out | It saves 120 ms for members who are not the slowest |
+
+## Ballots that waited for seats
+
+Two seconds after sites fail, their members' sessions are opened again at the rest, and take every seat. A member who already has a ballot needs only a handshake, but waited for a seat too. On separate machines those who cast in the first 4 s spent 1.3 s in a line, on average.
+
+These are of the scenario above with two servers at each site and a load of 0.55. Cells are the p99 of the 5 s in which three sites fail, in ms.
+
+| a handshake under the name for Cast | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| Gets every second seat, as before | 1,863 | 1,499 | 2,090 |
+| Gets three seats in four | 1,230 | | |
+| Always goes first | 1,124 | | |
+| Never waits, which is the bound | 1,084 | | |
+| Needs no seat, up to a rate, the oldest first | 1,063 | | |
+| **The same, but only as it comes** | **1,267** | **1,037** | **1,450** |
+
+Anyone may use that name, so the second to fourth rows would let cheats take others' sessions. In the last two an open on such a connection still waits its turn. With the oldest first it would lose its place in doing so, and everyone in a hasty crowd would wait twice.
+In bursts of 1.2, 3 and 10 times capacity the backlog's mean rate did not change, and its worst 5 s fell by two points at most.
+
+## The dip at a burst's start
+
+In the simulator, a burst of ten times capacity gives about 80% of capacity for its first 10 s, and then 90 to 99%. A member who casts as she comes allows a new connection 280 ms, and the lights need 2 s to show a line.
+So the first wave makes two tries each, and Chromium finishes both handshakes. Allowing more would cost every hasty member that time when her sealer is dead. We left it.
 
 ## A starved cold start
 
