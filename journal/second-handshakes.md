@@ -80,6 +80,7 @@ These are of the scenario above with two servers at each site and a load of 0.55
 | **The same, but only as it comes** | **1,267** | **1,037** | **1,450** |
 
 Anyone may use that name, so the second to fourth rows would let cheats take others' sessions. In the last two an open on such a connection still waits its turn. With the oldest first it would lose its place in doing so, and everyone in a hasty crowd would wait twice.
+At first such an open was acked as it joined the line. Hasty members then stayed at a slow server, and `LingeringTest` failed. It is now acked with its seat. The figures here are from before that.
 In bursts of 1.2, 3 and 10 times capacity the backlog's mean rate did not change, and its worst 5 s fell by two points at most.
 
 ## The dip at a burst's start

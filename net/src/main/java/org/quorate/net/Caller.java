@@ -11,10 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param source distinguishes the networks that callers come from
  * @param hasWaited whether this is the first request of a connection that came through the members'
  *     line, and so has had its turn there
+ * @param wentAhead whether it is instead the first of one whose handshake needed no seat
  */
-public record Caller(long connection, @Nullable Pin pin, long source, boolean hasWaited) {
+public record Caller(
+    long connection, @Nullable Pin pin, long source, boolean hasWaited, boolean wentAhead) {
   /** The caller of a request that has not been sent yet. */
   public static final Caller NONE = new Caller(0, null);
+
+  public Caller(long connection, @Nullable Pin pin, long source, boolean hasWaited) {
+    this(connection, pin, source, hasWaited, false);
+  }
 
   /** One that has come through no socket. */
   public Caller(long connection, @Nullable Pin pin) {

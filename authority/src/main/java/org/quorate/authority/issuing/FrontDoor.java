@@ -150,8 +150,14 @@ final class FrontDoor {
       synchronized (acks) {
         acks.add(waiting, uptime.getAsLong());
       }
-    } else if (awaited == Awaited.SESSION && !waiting.ahead) {
-      waiting.hold.beat((peers.isCutOff() ? CastAck.NO_MASKS : CastAck.WORKING).encode());
+    } else if (awaited == Awaited.SESSION && !waiting.isAckedInTurn) {
+      ackOpen(waiting);
+    }
+  }
+
+  private void ackOpen(HeldRequest open) {
+    if (!open.ahead) {
+      open.hold.beat((peers.isCutOff() ? CastAck.NO_MASKS : CastAck.WORKING).encode());
     }
   }
 
@@ -180,8 +186,13 @@ final class FrontDoor {
     long came = hours.arrival();
     long source = http.caller().source();
     boolean looksUp = http.path().endsWith(OpenHeaders.LOOK_UP);
+    // An ack from the line would keep her at a slow server, which she would else have left.
+    waiting.isAckedInTurn = http.caller().wentAhead();
     Runnable seat =
         () -> {
+          if (waiting.isAckedInTurn) {
+            ackOpen(waiting);
+          }
           Runnable free = seat(waiting, lane);
           arrivals.put(waiting, new Arrival(came, source, looksUp, free));
           waiting.whenOver(() -> arrivals.remove(waiting));

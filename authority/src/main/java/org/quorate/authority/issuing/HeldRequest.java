@@ -12,6 +12,9 @@ final class HeldRequest {
   /** She has not pressed Cast, so its work may gather with others'. */
   final boolean ahead;
 
+  /** It is an open that gets its ack with its seat, and not at once. */
+  volatile boolean isAckedInTurn;
+
   final CompletableFuture<Response> reply = new CompletableFuture<>();
 
   HeldRequest(Heartbeats hold, boolean ahead) {

@@ -181,6 +181,20 @@ class FrontDoorTest extends ClusterFixture {
     assertEquals(List.of(10, 12, 13), ordered());
   }
 
+  @Test
+  void anOpenWhoseHandshakeWentAheadWaitsInTheLineAndIsAckedOnlyWithItsSeat() {
+    List<Sent> inside = fillSeats();
+    List<byte[]> acks = new CopyOnWriteArrayList<>();
+    Caller caller = new Caller(3, null, 3, false, true);
+    Request open = new Request("POST", "/open", attempt(3).openRequest(), Map.of(), caller);
+    var _ = cluster.handle(1, open.withHold(new Heartbeats(acks::add)));
+    assertEquals(1, gauge("door.waiting"));
+    assertEquals(0, acks.size());
+    inside.forEach(sent -> sent.hold.leave());
+    Eventually.sees("her order", this::ordered, members -> members.contains(3));
+    assertEquals(1, acks.size());
+  }
+
   /** Were each of its opens to earn credit, it could pay for all of these places. */
   @Test
   void oneCodeThatTakesManyPlacesInTheLineKeepsNobodyOut() {

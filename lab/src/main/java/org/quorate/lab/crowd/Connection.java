@@ -18,6 +18,9 @@ final class Connection {
   /** Whether its seat is still to be used by a request. */
   boolean hasSeat = true;
 
+  /** Until its first request, whether its handshake needed no seat. */
+  boolean wentAhead;
+
   boolean accepted;
 
   /** Whether the server has paid for its handshake. */

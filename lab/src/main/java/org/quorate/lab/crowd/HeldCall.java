@@ -26,6 +26,9 @@ final class HeldCall {
   /** Whether it is its connection's first request, and so has had a turn in the line. */
   boolean hasWaited;
 
+  /** Whether an open gets its ack with its seat, and not at once. */
+  boolean isAckedInTurn;
+
   /** Gives back the seat that it holds, if it holds one. */
   Runnable freeSeat = () -> {};
 

@@ -59,6 +59,7 @@ final class PortLine {
     var place = enter(connection.voter, connection.goesFirst, take, () -> port.shed(connection));
     if (line.passesUnseated(place, crowd.now())) {
       connection.hasSeat = false;
+      connection.wentAhead = true;
       seat(place);
     } else if (!connection.admitted && !connection.closedByServer) {
       leave.put(connection, () -> line.hangUp(place, crowd.now()));

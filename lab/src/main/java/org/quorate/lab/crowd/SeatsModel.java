@@ -62,14 +62,22 @@ final class SeatsModel {
     if (call.ask instanceof Ask.Post) {
       call.ack(crowd.board.isReached());
       acks.add(call, crowd.now());
-    } else if (call.ask instanceof Ask.Open open && !open.ahead()) {
-      call.ack(!server.links.isCutOff());
+    } else if (!call.connection.wentAhead) {
+      ackIfOpen(call);
     }
     if (server.knowsClose) {
       line.seats.served(crowd.now());
     }
     call.hasWaited = call.connection.hasSeat;
+    call.isAckedInTurn = call.connection.wentAhead;
     call.connection.hasSeat = false;
+    call.connection.wentAhead = false;
+  }
+
+  private void ackIfOpen(HeldCall call) {
+    if (call.ask instanceof Ask.Open open && !open.ahead()) {
+      call.ack(!server.links.isCutOff());
+    }
   }
 
   /** Only an open that is not its connection's first request waits for its seat. */
@@ -78,6 +86,9 @@ final class SeatsModel {
       Consumer<Runnable> take =
           begun -> {
             begun.run();
+            if (call.isAckedInTurn) {
+              ackIfOpen(call);
+            }
             hold(call);
             queue.run();
           };
