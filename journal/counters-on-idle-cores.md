@@ -30,7 +30,13 @@ Lowering a replica's own verifiers gains too little to build. In a second model 
 A full machine starves such a thread, and a process cannot raise it again without privilege. So a counter has two pools. It uses the idle one only while it sees the log grow by 1,000 entries a second.
 After the close, or in any smaller election, it counts as before. What it falls behind by, its authority's servers help to count after the close.
 
-It was not measured on a whole board: ten replicas do not fit on four cores.
+Its gain on a whole board was not measured by itself. In the next fleet run the replicas filled their machines, the counters got 0.4 cores each, and the tally came 17.8 s after the close.
+
+## From the close to the tally
+
+On that fleet it took 4.8 s at the peak, and 2.3 s after a quiet spell. A counter looks at the board at least twice on that way, and a look took a round trip for the head and one for each level of its edge tiles.
+It now asks for the levels at once, which saves two round trips in a log of over 65,536 entries. It also posts its opening to its own replica first: each dead replica in its turn cost 400 ms.
+Neither was timed. With sites down, the last call to the other nodes still takes its whole second.
 
 ## Where a counter reads
 
