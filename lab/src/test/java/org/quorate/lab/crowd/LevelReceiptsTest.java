@@ -24,7 +24,6 @@ final class LevelReceiptsTest {
   }
 
   @Test
-  @KnownBug(id = "B1000", failsWith = "is under")
   void aCrowdOutsideCostsUnderATwentieth() {
     assertLevelFrom(20, 0.95);
   }
