@@ -83,6 +83,17 @@ Anyone may use that name, so the second to fourth rows would let cheats take oth
 At first such an open was acked as it joined the line. Hasty members then stayed at a slow server, and `LingeringTest` failed. It is now acked with its seat. The figures here are from before that.
 In bursts of 1.2, 3 and 10 times capacity the backlog's mean rate did not change, and its worst 5 s fell by two points at most.
 
+## On real processes
+
+These are of commit 2facb65b on 32 virtual cores that ran nothing else. That build has other changes too, and no older build ran beside it. Every promise held.
+
+| | p99 of the worst 5 s | longest wait | handshakes a visit |
+|---|---|---|---|
+| `freezes-in-turn`, two runs | 878 ms; 697 ms | 1.7 s; 1.1 s | 1.14 in both |
+| `far-sites-short`, one run | 1,172 ms, and 1,048 without the hasty | 1.4 s | 1.21 |
+
+In `far-sites-short` most of the slowest were hasty. They spent about 320 ms on a silent sealer, 195 on a new connection, 420 on the session and 330 at the board.
+
 ## The dip at a burst's start
 
 In the simulator, a burst of ten times capacity gives about 80% of capacity for its first 10 s, and then 90 to 99%. A member who casts as she comes allows a new connection 280 ms, and the lights need 2 s to show a line.

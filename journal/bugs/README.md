@@ -453,7 +453,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B993](B993.md) | Beginning from an earlier election file removes her weights and sections | fixed |
 | [B994](B994.md) | Back and Save deletes another question | fixed |
 | [B995](B995.md) | A workbook's number format changes a weight | fixed |
-| [B1000](B1000.md) | A crowd outside costs full servers up to 9% of their receipts | open |
+| [B1000](B1000.md) | A crowd outside costs full servers up to 9% of their receipts | fixed |
 | [B1010](B1010.md) | Where sections are states, a new address in the same state is refused | fixed |
 | [B1011](B1011.md) | "Send my code again" sends nothing if a phone has curled the apostrophe in her address | fixed |
 | [B1012](B1012.md) | A register that is put back from a disk's snapshot can print a new code twice | fixed |
