@@ -179,3 +179,29 @@ These verdicts are model-reviewed, by reading, each by a model that did not make
 | `address.test.ts` | Real Firefox, in place of a mock | Stricter. |
 | The earlier mends of `LingerRuleTest`, `OrElseTest`, `OldCopyTest` and `relay.test.ts` | | Each does what its row says. That of `relay.test.ts` excuses only authorities that a note names, or whose note did not come. |
 | `BookBackupTest`, `MailTroubleTest`, `LockFileTest`, `MemberRowTest`, `SharedRegisterTest` | The last changes before that commit | As strict. The new case of `LockFileTest` passes without meeting the deadlock if its child takes over 2 s to reach the second lock. |
+
+## From `b4e4b8e9` on
+
+These verdicts are model-reviewed, by reading. The reviewing model made none of the changes, but for those in the last row.
+
+| test | change | verdict |
+|---|---|---|
+| `notices.test.ts` | New devices come until one draws an added server | Stands, and replaces `ec842d4f`, whose guess of a cold server was wrong. Each device has an even chance, and the wait is 240 s. So it still rests on a draw: at 10 s a visit, one run in 16 million fails. |
+| `relay.test.ts`, the twin | Other nodes are left out after her first post | Narrower, since a needless second post would pass. Stands: that raced the receipt, and `task-runner.test.ts` pins it by a played clock. |
+| `relay.test.ts`, the typed code | Connections were counted only until her seal | **Weaker:** her post could take a new connection. **Put back:** it counts all connections to her sealer. |
+| `next-person.test.ts` | Up to eight visits, until the browser keeps the page | As strict. The first page that is kept decides, and it fails if none is. |
+| `demo.test.ts`, `DemoSiteTest` | The lights are hidden; the case of gathering them went | Stands. The desk now serves the demo's site, and `StandingDeskTest` waits for its lights. |
+| `mishaps.test.ts`, `ClosingTest`, `NoticeCommandTest`, `SmallElection` | `status` may exit with 3 | As strict. The new 3 is a part of the old 0. |
+| `NoticeCommandTest` | Waits for the added worker's duty, within 300 s | Stands. It plays no fault, and a new worker comes last for a minute by design. |
+| `DeskPagesTest` (`6df7143b`) | Waits for the desk's next look | Stands. The desk never promised to show a command's change at once. |
+| `SleepRuleTest` | Became `PlacesTest` and `DutiesTest` | All four cases go on, now at four hosts. An uncounted vote runs for a day after its close and then daily, which is the fix of [B2600](bugs/B2600.md). |
+| `OrElseTest`, with nothing failing | One member in 200 may give up a hello and connect again | Looser, but the old claim held only at its seed. Each extra connection must be such a hello. No case with a fault changed. |
+| The crowd's `Server`, `FrameLinks` and `SeatsModel` | A trial waits in its lane; posts are acked again | Stands. They follow the server. No limit, seed or old scenario changed. |
+| `OpenPostsTest`, `LevelReceiptsTest`, `PostingTest` | The marks of B2392 and B1000 went; every post must end | Stricter. |
+| `DutyRosterTest` | Workers of two cores, not one | As strict. Two cores now have the rate that one had, so every figure is the same. |
+| `FrontDoorTest`, `task-runner.test.ts`, `PlayedNodes` | A held post is acked five times | Stands. The limits are the same, and new cases cover a missing ack. |
+| `RoundsTest`, `StockRuleTest` | Early steps gather for 80 ms; the stock grows under 70% | Stands. Each pins a changed constant, and plays no fault. |
+| `PlanTest` | A host may be asked by 100 and by 8, not 64 and 2 | Looser, since each now has two sources. A new case loses each host in turn. |
+| `InterruptedSetUpTest`, `HostCallsTest` | Keys outlive the month | Each had asserted [B2700](bugs/B2700.md). The kills and the clock that is set back remain. |
+
+The new tests were read for races and draws. `StandingDeskTest` withdrew a request while hosts might still be making keys, and a busy host would have failed it. It now presses again, as the page tells an officer to.

@@ -82,7 +82,7 @@ A vote is a folder, and its stage is a function of the files there. Each step en
 | `election/manifest` | running | The same |
 | erased keys, then `erased` | erased | Erasing is repeated, and changes nothing more |
 
-A host erases on the agreed day, if its counter holds a final result. A request whose closing time has passed is refused, so a replay cannot make keys again. A withdrawn request is kept, with no keys, for the same reason.
+A host erases on the agreed day, if its counter holds a final result or its authority never signed. A request whose closing time has passed is refused, so a replay cannot make keys again. A withdrawn request is kept, with no keys, for the same reason.
 
 **With no result,** erasing may destroy a count, and waiting keeps secrets alive ([B2600](bugs/B2600.md)).
 
@@ -120,6 +120,11 @@ Three first guesses were wrong:
 What would end a process for one election (a failed sync, a conflict with its own log, a dead thread) cuts that vote's network at once, so that nothing more is confirmed. The host closes its nodes, records why, and tries again later.
 A folder that does not open is reported, and the others start. A halt or a fork is already the node's own state. A vote that outgrows the operator's disk quota is stopped in the same way. An exhausted heap still ends the process.
 
+## A review
+
+A model that wrote none of this read the consent, the set-up, erasing, extensions, the operator's page and the office's signed notes. It found three ways to lose keys that a count may need: [B2700](bugs/B2700.md), [B2701](bugs/B2701.md) and [B2702](bugs/B2702.md).
+It found no way to seat a stranger, or to use one vote's call or note in another. It ran no crowd, halt or fork.
+
 ## What remains
 
 | | what, and where to begin |
@@ -132,4 +137,4 @@ A folder that does not open is reported, and the others start. A halt or a fork 
 | 6 | A drill with real kills, whose record of clients' requests across several votes is checked. `InterruptedSetUpTest` only leaves the files that each kill would, and the other tests stop hosts in order. No test has a crowd, a halt or a fork beside a healthy vote |
 | 7 | A node's peers' buffers are sized for the whole heap, and its share is fixed when it starts. Its own metrics are not served, and lines that its virtual threads log do not name its vote |
 | 8 | A trial from the installed package, two registrars, and a change of address. The host's unit has been verified and its command run by an unprivileged user, but not under systemd, and the desk has none |
-| 9 | An attempt to break this design by someone who did not write it |
+| 9 | Erased votes' records count towards no limit, so only `host delete` bounds their disk. A host with only a replica learns of no result or extension |

@@ -713,3 +713,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
 | [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |
 | [B2700](B2700.md) | Hosts erase the only keys that can count receipted ballots | fixed |
+| [B2701](B2701.md) | An authority that missed the set-up's last step erases keys that a count may need | fixed |
+| [B2702](B2702.md) | One host's refusal makes the organiser withdraw a signed vote | fixed |

@@ -116,11 +116,12 @@ test("a member who types her code uses the connection that told her the hours", 
   await devtools.send("Network.enable");
   await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
   const connections = new Set<number>();
-  let isSealed = false;
-  // A late receipt or her audit then takes her to other nodes.
+  let sealer: string | undefined;
+  // Once she has a seal, a late receipt or her audit may take her to other nodes.
   devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
-    if (url.startsWith("https:") && !isSealed) connections.add(connectionId);
-    isSealed ||= url.endsWith("/respond");
+    const { protocol, host } = new URL(url);
+    if (protocol === "https:" && host === (sealer ?? host)) connections.add(connectionId);
+    if (url.endsWith("/respond")) sealer ??= host;
   });
   await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
   await page.getByLabel("Voting code").fill(at(cluster.codes, newMember()));

@@ -115,7 +115,11 @@ final class HostVoteCommands {
 
     @Override
     boolean act(VoteFolder vote) throws IOException {
-      confirmation.require("Your replica will no longer serve its record or receipts. Delete it?");
+      confirmation.require(
+          (vote.mayBeUncounted()
+                  ? "This host knows of no result, and a count needs the replicas' copies of the ballots. "
+                  : "")
+              + "Your replica will no longer serve its record or receipts. Delete it?");
       vote.ending().orderDeleting(Instant.now());
       return false;
     }

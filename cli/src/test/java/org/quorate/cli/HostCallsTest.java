@@ -86,6 +86,23 @@ class HostCallsTest {
     assertEquals(VoteFolder.State.RUNNING, at("North", vote).state());
   }
 
+  /** B2702. Members may be voting at the others. */
+  @Test
+  void aHostThatDropsASignedVoteDoesNotMakeTheOrganiserWithdrawIt() throws Exception {
+    Vote vote = all.vote("Signed", 60);
+    vote.ask(0);
+    String id = vote.shortId();
+    all.stop(List.of("West"));
+    // As if it had missed the last step, and its operator had then erased it.
+    Files.delete(vote.folderAt("West").resolve("election/manifest"));
+    at("West", vote).ending().orderErasing();
+    all.start(List.of("West"));
+    String said = vote.ask(1);
+    assertTrue(HostedSetUp.sentRequest(vote.election).isPresent(), said);
+    assertEquals(id, vote.shortId());
+    assertHolds("West has dropped this vote", said);
+  }
+
   @Test
   void anExtensionNeedsTheOperatorsAndPutsOffErasing() throws Exception {
     Vote vote = all.vote("Extended", 60).open();
@@ -137,6 +154,7 @@ class HostCallsTest {
     assertHolds("must be erased first", all.at("South", 1, "delete", id, "--yes"));
     all.at("South", 0, "erase", id, "--yes");
     stuck.awaitState("South", "erased");
+    assertHolds("knows of no result", all.at("South", 1, "delete", id));
     assertFalse(isErased(stuck, "North"));
 
     all.stop(two);

@@ -195,6 +195,18 @@ class StandingDeskTest {
       press("setup", "coordinate");
     }
 
+    /** A host that is still making its keys says that it is busy, and she then presses again. */
+    void withdraw() throws Exception {
+      press("setup", "withdraw");
+      Eventually.sees(
+          "every host to have heard",
+          () -> {
+            String page = officer.get(base + "/prepare/setup");
+            return page.contains("have not heard") ? press("setup", "withdraw") : page;
+          },
+          page -> page.contains("Ask the organisations") && !page.contains("value=\"withdraw\""));
+    }
+
     void awaitCodes() {
       await("setup", "The set-up: Done");
     }
@@ -325,7 +337,7 @@ class StandingDeskTest {
     Vote shed = begin("Shed").withMembers();
     shed.ask(600, "question1_text", "A shed?");
     shed.await("setup", "West<td lang=\"en\">waits for its operator");
-    shed.press("setup", "withdraw");
+    shed.withdraw();
     shed.await("setup", "West<td lang=\"en\">has dropped the request");
     assertFalse(all.at("West", 0, "status").contains("host agree"));
 

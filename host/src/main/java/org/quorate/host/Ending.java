@@ -17,9 +17,9 @@ import org.quorate.election.standing.VoteRequest;
 import org.quorate.host.VoteFolder.State;
 
 /**
- * When one vote's secrets are erased at a host, and its folder deleted. An authority that may have
- * helped to cast a ballot erases only with a final result, or at its operator's word. Whatever
- * orders a step is on disk before the step begins, and each step is safe to repeat.
+ * When one vote's secrets are erased at a host, and its folder deleted. An authority that has
+ * signed the manifest erases only with a final result, or at its operator's word. Whatever orders a
+ * step is on disk before the step begins, and each step is safe to repeat.
  */
 public final class Ending {
   /** From the day of erasing until a request that came to nothing is deleted. */
@@ -73,8 +73,14 @@ public final class Ending {
     if (now.isBefore(canRun ? day() : request.sketch().closes())) {
       return Step.NONE;
     }
-    boolean awaitsCount = state == State.RUNNING && request.authorities().contains(vote.self);
-    return awaitsCount ? Step.AWAIT_RESULT : Step.ERASE;
+    return state != State.COUNTED && hasSigned() ? Step.AWAIT_RESULT : Step.ERASE;
+  }
+
+  /** Members can then vote, and the count may need this authority, even if it was never started. */
+  private boolean hasSigned() throws IOException {
+    int number = vote.request().authorities().indexOf(vote.self) + 1;
+    return number > 0
+        && (vote.isSetUp() || Files.exists(vote.election.resolve(SetUp.signatureName(number))));
   }
 
   /** The operator's word to erase now, with or without a result. The service carries it out. */

@@ -404,7 +404,7 @@ final class HostedVote implements AutoCloseable {
       case NONE -> {}
       case AWAIT_RESULT ->
           found.add(
-              "erasing is overdue, since its counter has no final result. Its secrets are kept for the count. If it will never be counted, run `quorate host erase %s`."
+              "erasing is overdue, since its authority has no final result. Its secrets are kept for the count. If it will never be counted, run `quorate host erase %s`."
                   .formatted(folder.shortId()));
       case ERASE -> erase(true);
       case ERASE_WITHOUT_RESULT -> erase(false);

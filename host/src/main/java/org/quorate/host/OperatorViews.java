@@ -233,11 +233,11 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
                 .when(state == State.ASKED && !unknown.isEmpty()),
             Html.of(
                 "<form method=\"post\" action=\"%s%s\">%s</form>",
-                root, vote.shortId(), buttons(state))));
+                root, vote.shortId(), buttons(vote))));
   }
 
-  private static Html buttons(State state) {
-    return switch (state) {
+  private static Html buttons(VoteFolder vote) throws IOException {
+    return switch (vote.state()) {
       case ASKED ->
           Html.of(
               "<button name=\"do\" value=\"agree\">Agree to host it</button><button name=\"do\" value=\"decline\" class=\"plain\">Decline</button>");
@@ -251,7 +251,9 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
           grave(
               "delete",
               "Delete this vote",
-              "My replica need no longer serve its record or receipts");
+              vote.mayBeUncounted()
+                  ? "This host knows of no result. I have checked that no count needs my replica's copy of the ballots"
+                  : "My replica need no longer serve its record or receipts");
       case DECLINED, WITHDRAWN -> Html.NONE;
     };
   }

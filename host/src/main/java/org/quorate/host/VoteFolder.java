@@ -166,6 +166,11 @@ public final class VoteFolder {
     return isAgreed() ? State.SETTING_UP : State.DECLINED;
   }
 
+  /** Whether a count may still need its record. A host with no authority never learns of one. */
+  public boolean mayBeUncounted() {
+    return isSetUp() && !Files.exists(counted);
+  }
+
   void noteCounted() throws IOException {
     PendingFile.replace(counted, new byte[0]);
   }

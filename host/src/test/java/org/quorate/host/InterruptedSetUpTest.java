@@ -255,6 +255,17 @@ class InterruptedSetUpTest {
     assertTrue(folder(0).state().isLive());
   }
 
+  /** B2701. Others may have started, and every ballot then holds a share for this one. */
+  @Test
+  void anAuthorityThatHasSignedKeepsItsSecretsThoughItWasNeverStarted() throws IOException {
+    bringAll(Stage.WANTS_ESCROW_KEYS, Stage.WANTS_SIGNATURES);
+    bring(3, Stage.SET_UP);
+    assertEquals(Ending.Step.AWAIT_RESULT, finishEnding(0, request.erases()));
+    bring(0, Stage.SET_UP);
+    assertArrayEquals(manifest(3), manifest(0));
+    assertFalse(AuthorityKeyring.read(folder(0).authorityKeys).secrets().isErased());
+  }
+
   @Test
   void erasingWaitsForAResultAndOnceBegunSurvivesAKillAndAClockThatIsSetBack() throws IOException {
     bringAll(Stage.WANTS_ESCROW_KEYS, Stage.WANTS_SIGNATURES, Stage.SET_UP);

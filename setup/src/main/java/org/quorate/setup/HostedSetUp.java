@@ -307,7 +307,7 @@ public final class HostedSetUp {
         watch.accept(now);
       }
       for (HostLink link : links) {
-        if (link.stage() == Stage.DECLINED) {
+        if (link.stage() == Stage.DECLINED && !isSigned(papers.election, request)) {
           var _ = calls.withdraw();
           // The same file then makes a new request.
           PendingFile.delete(stateOf(papers.election).resolve("request"));
@@ -324,8 +324,14 @@ public final class HostedSetUp {
           signed.accept(manifest);
         }
       }
-      if (manifest != null && links.stream().allMatch(link -> link.stage() == Stage.SET_UP)) {
+      List<HostLink> lacking = links.stream().filter(link -> link.stage() != Stage.SET_UP).toList();
+      if (manifest != null && lacking.isEmpty()) {
         return manifest;
+      }
+      if (manifest != null && lacking.stream().allMatch(link -> link.stage() == Stage.DECLINED)) {
+        throw new IllegalStateException(
+            lacking.getFirst().host.name()
+                + " has dropped this vote, which is signed and runs at the others. If no codes are out, put another organisation in its place, and ask again.");
       }
       for (HostLink link : free) {
         sendNext(link);
