@@ -76,3 +76,8 @@ The simulated crowd placed a trial in any round, where a server has it wait in t
 ## What is left
 
 A member's connection is now as dear as all the rounds, and no method in it has over 3%. Halving a server needs a TLS library with vector code, and fewer round trips in the protocol.
+
+## A second check of the lanes
+
+A model that did not write them checked the bounds of the doubles by hand, and found no branch or index that depends on a secret. It also compared the compiled lanes with the JDK, with AVX-512 and with AVX2.
+Each run took 50,004 seeded keys, a quarter of them extreme and 986 malformed, and as many inputs to SHA-512. No byte or refusal differed. It measured no timing.
