@@ -87,7 +87,7 @@ Neither run shows more than 256 machines at once, the lights of more than 49 ser
 | A small worker's duty | R1 | 500 a second for each core but one, and 250 at least |
 | Every server probed the board through its replica's first worker | Read in the code | Each begins at a random one |
 | Every generator timed its link against each authority's first server | The same | Each asks one of its own |
-| Generators and servers had 150,000 routes, each used once in 5 s. A virtual network may close a route that is idle for half a minute | Worked out | A generator's voters use about eight servers of each authority. It also reads three files of lights, and not twelve |
+| Generators and servers had 130,000 routes, each used once in 4 s. A virtual network may close a route that is idle for half a minute | Worked out | A generator's voters use about eight servers of each authority. It also reads three files of lights, and not twelve |
 | The roll went down a tree file by file, after the warm-up | R1: 85 s, for 86 hosts | It is passed on while it comes, during the warm-up. In B1 a roll of 1.7 million had reached 211 hosts 25 s after the throwaway election's was made |
 | The warm-up gave a server about 150 ballots | Worked out | It gives about 750, and takes as long as the set-up used to |
 | One lost machine stopped the set-up, the start or the report | Read in the code | [Each carries on](../docs/drills.md#hundreds-of-machines). With 61 of 64 makers of the roll missing, a plan of 999 hosts still got its election |

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 /**
  * The places that one generator's voters draw. A place picks her own server of each authority.
  *
- * <p>If every generator used every server, a thousand machines would have 150,000 routes between
+ * <p>If every generator used every server, a thousand machines would have 130,000 routes between
  * them, each too rarely used to stay open in a virtual network. So a generator takes a stretch of
  * the places. Together the stretches cover all places evenly, so the servers see no difference.
  */
