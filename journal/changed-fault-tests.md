@@ -188,7 +188,7 @@ These verdicts are model-reviewed, by reading. The reviewing model made none of 
 |---|---|---|
 | `notices.test.ts` | New devices come until one draws an added server | Stands, and replaces `ec842d4f`, whose guess of a cold server was wrong. Each device has an even chance, and the wait is 240 s. So it still rests on a draw: at 10 s a visit, one run in 16 million fails. |
 | `relay.test.ts`, the twin | Other nodes are left out after her first post | Narrower, since a needless second post would pass. Stands: that raced the receipt, and `task-runner.test.ts` pins it by a played clock. |
-| `relay.test.ts`, the typed code | Connections were counted only until her seal | **Weaker:** her post could take a new connection. **Put back:** it counts all connections to her sealer. |
+| `relay.test.ts`, the typed code | Connections were counted only until her seal | **Weaker:** her post could take a new connection. **Put back:** it counts them until she turns to another node. |
 | `next-person.test.ts` | Up to eight visits, until the browser keeps the page | As strict. The first page that is kept decides, and it fails if none is. |
 | `demo.test.ts`, `DemoSiteTest` | The lights are hidden; the case of gathering them went | Stands. The desk now serves the demo's site, and `StandingDeskTest` waits for its lights. |
 | `mishaps.test.ts`, `ClosingTest`, `NoticeCommandTest`, `SmallElection` | `status` may exit with 3 | As strict. The new 3 is a part of the old 0. |

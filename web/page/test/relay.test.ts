@@ -117,11 +117,15 @@ test("a member who types her code uses the connection that told her the hours", 
   await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
   const connections = new Set<number>();
   let sealer: string | undefined;
+  let hasMovedOn = false;
   // Once she has a seal, a late receipt or her audit may take her to other nodes.
-  devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
+  devtools.on("Network.requestWillBeSent", ({ request: { url } }) => {
     const { protocol, host } = new URL(url);
-    if (protocol === "https:" && host === (sealer ?? host)) connections.add(connectionId);
-    if (url.endsWith("/respond")) sealer ??= host;
+    hasMovedOn ||= protocol === "https:" && host !== (sealer ?? host);
+  });
+  devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
+    if (url.startsWith("https:") && !hasMovedOn) connections.add(connectionId);
+    if (url.endsWith("/respond")) sealer ??= new URL(url).host;
   });
   await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
   await page.getByLabel("Voting code").fill(at(cluster.codes, newMember()));
