@@ -42,6 +42,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.standing.OrganiserKey;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.mail.MailServer;
+import org.quorate.setup.HostedSetUp;
 import org.subethamail.smtp.server.SMTPServer;
 
 /** One desk holds many votes on five standing services, all in this JVM and by one clock. */
@@ -195,6 +196,18 @@ class StandingDeskTest {
       press("setup", "coordinate");
     }
 
+    /** A host that is still making its keys says that it is busy, and she then presses again. */
+    void withdraw() throws Exception {
+      press("setup", "withdraw");
+      Eventually.sees(
+          "every host to have heard",
+          () -> {
+            String page = officer.get(base + "/prepare/setup");
+            return page.contains("have not heard") ? press("setup", "withdraw") : page;
+          },
+          page -> page.contains("Ask the organisations") && !page.contains("value=\"withdraw\""));
+    }
+
     void awaitCodes() {
       await("setup", "The set-up: Done");
     }
@@ -317,6 +330,44 @@ class StandingDeskTest {
     assertHolds("Who sits for Hill?", annual.site("/result/result.html"));
   }
 
+  /** B2680. */
+  @Test
+  void aVoteExtendedDuringAnOutageIsListedAsOpenUntilItsNewDeadline() throws Exception {
+    all.start(Federation.REPLICAS);
+    Vote shed = begin("Shed").withMembers();
+    shed.ask(30, "question1_text", "A shed?");
+    shed.awaitCodes();
+    shed.mailCodes();
+    String control = shed.base + "/control";
+    Eventually.says("Replicas working: 4 of 4.", () -> officer.get(control));
+    List<String> failing = List.of("West", "East");
+    all.stop(failing);
+    Eventually.says("Members cannot vote.", () -> officer.get(control));
+    String later = SmallElection.inMinutes(120);
+    officer.post(control, "action", "extend", "closes", later);
+    String id =
+        HostedSetUp.sentRequest(shed.folder.resolve("election"))
+            .orElseThrow()
+            .idHex()
+            .substring(0, 16);
+    for (String name : List.of("North", "South")) {
+      Eventually.says("A later close waits", () -> all.at(name, 0, "status"));
+      Cli.attempt("host", "extend", id, "--yes", "--data", dir.resolve(name));
+    }
+    Eventually.says("Enough have approved.", () -> officer.get(control));
+    String page = Eventually.says("2 of 4. 1 must come back.", () -> officer.get(control));
+    assertFalse(page.contains("The board needs"), page);
+
+    all.start(failing);
+    Eventually.says("(extended)", () -> officer.get(control));
+    stopDesk();
+    all.stop(Federation.REPLICAS);
+    all.ahead = Duration.ofMinutes(60);
+    start();
+    assertHolds("Open, unless it was closed early", officer.get("/votes"));
+    assertHolds(later.replace('T', ' ').substring(0, 16), officer.page);
+  }
+
   @Test
   void aRequestOutlastsARestartAndADamagedNeighbour() throws Exception {
     all.at("West", 0, "allow", all.organiser);
@@ -325,7 +376,7 @@ class StandingDeskTest {
     Vote shed = begin("Shed").withMembers();
     shed.ask(600, "question1_text", "A shed?");
     shed.await("setup", "West<td lang=\"en\">waits for its operator");
-    shed.press("setup", "withdraw");
+    shed.withdraw();
     shed.await("setup", "West<td lang=\"en\">has dropped the request");
     assertFalse(all.at("West", 0, "status").contains("host agree"));
 
