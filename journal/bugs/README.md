@@ -453,7 +453,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B993](B993.md) | Beginning from an earlier election file removes her weights and sections | fixed |
 | [B994](B994.md) | Back and Save deletes another question | fixed |
 | [B995](B995.md) | A workbook's number format changes a weight | fixed |
-| [B1000](B1000.md) | A crowd outside costs full servers up to 9% of their receipts | open |
+| [B1000](B1000.md) | A crowd outside costs full servers up to 9% of their receipts | fixed |
 | [B1010](B1010.md) | Where sections are states, a new address in the same state is refused | fixed |
 | [B1011](B1011.md) | "Send my code again" sends nothing if a phone has curled the apostrophe in her address | fixed |
 | [B1012](B1012.md) | A register that is put back from a disk's snapshot can print a new code twice | fixed |
@@ -712,3 +712,9 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2541](B2541.md) | Posts go to a dead replica's untried workers | fixed |
 | [B2600](B2600.md) | An organiser keeps a host's secrets alive without end, and outside her quota | fixed |
 | [B2601](B2601.md) | A stranger wakes every hosted vote, and votes that wake together starve each other | fixed |
+| [B2680](B2680.md) | The desk lists an extended vote as over, and gives confusing advice during an outage | fixed |
+| [B2681](B2681.md) | A desk that has just started records an outage that did not happen | fixed |
+| [B2682](B2682.md) | The scrutineer's report doubles the wait that an outage caused | fixed |
+| [B2700](B2700.md) | Hosts erase the only keys that can count receipted ballots | fixed |
+| [B2701](B2701.md) | An authority that missed the set-up's last step erases keys that a count may need | fixed |
+| [B2702](B2702.md) | One host's refusal makes the organiser withdraw a signed vote | fixed |

@@ -196,15 +196,11 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
               vote.shortId(),
               later.closes().toEpochMilli()));
     }
-    Instant last = vote.ending().lastDay().orElse(null);
-    if (last != null) {
+    if (vote.ending().isOverdue(service.now())) {
       parts.add(
           Html.of(
-              """
-              <section>%s<p>It has no result, and its day of erasing has passed. Its secrets will be erased on <strong>%s</strong>, after which your authority cannot help to count it.</p>
-              <form method="post" action="%s%s"><button name="do" value="keep">Keep them for %s days from now</button></form></section>
-              """,
-              heading, time(vote, last), root, vote.shortId(), Ending.WAIT_FOR_RESULT.toDays()));
+              "<section>%s<p>It has no result, and its day of erasing has passed. Its secrets are kept, since the count needs them. Ask %s why, and erase them if it will never be counted.</p></section>",
+              heading, request.organiser().name()));
     }
     return Html.all(parts);
   }
@@ -237,11 +233,11 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
                 .when(state == State.ASKED && !unknown.isEmpty()),
             Html.of(
                 "<form method=\"post\" action=\"%s%s\">%s</form>",
-                root, vote.shortId(), buttons(state))));
+                root, vote.shortId(), buttons(vote))));
   }
 
-  private static Html buttons(State state) {
-    return switch (state) {
+  private static Html buttons(VoteFolder vote) throws IOException {
+    return switch (vote.state()) {
       case ASKED ->
           Html.of(
               "<button name=\"do\" value=\"agree\">Agree to host it</button><button name=\"do\" value=\"decline\" class=\"plain\">Decline</button>");
@@ -255,7 +251,9 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
           grave(
               "delete",
               "Delete this vote",
-              "My replica need no longer serve its record or receipts");
+              vote.mayBeUncounted()
+                  ? "This host knows of no result. I have checked that no count needs my replica's copy of the ballots"
+                  : "My replica need no longer serve its record or receipts");
       case DECLINED, WITHDRAWN -> Html.NONE;
     };
   }
