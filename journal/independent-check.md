@@ -715,6 +715,31 @@ The checker first raised false alarms, since it did not know version 3's entry t
 
 Not checked: a real fork, secrecy, receipt-freeness, the peak rate, power cuts, full, slow or damaged disks, clocks, restores, extensions, notices, sections, paper and the page, and so the upgrade's two steps for the site.
 
+## The standing service, and crowds on seven cores
+
+Model-run and model-reviewed, on seven cores of a machine that other work kept busy. Each row is one run.
+
+| run | commit | outcome |
+|---|---|---|
+| Five votes at once on five hosts, two of them through `desk run` | `9977ba8d` | 1,703 ballots, with no loss or wrong answer |
+| `backlog-deadline` | `49909085` | Passed, with 911 receipts |
+| `backlog-close` | `9977ba8d` | Passed, with 1,747 receipts |
+| `crashes`, at 20 voters a second in place of 80 | `219dc8d6` | Passed, with 6,847 receipts |
+| `overload` | `9977ba8d` | **Failed.** After its 120 s, 2,365 of 12,426 visits had no answer |
+| `greedy-liars`, at 20 a second, beside `crashes` | `219dc8d6` | No verdict. `status` heard 2 of 17 nodes in the first round, with over 80 threads waiting for the cores, and the run was stopped |
+
+**The hosts** were killed with SIGKILL one, two and all at a time: during the set-up, under load, just after signing an extension, at the deadline and at the close. The desk was killed once.
+Codes were replaced meanwhile. Each vote's requests and replies were judged alone, by a checker that shares no code with the product. It found all 17 errors planted in a record, among them another vote's receipt and result.
+One plant was first missed, and was corrected: it listed as waiting a member who had not yet voted. Two quiet votes counted with nobody asking. The list of who voted matched the receipts, and `report --check` passed.
+
+- After all hosts restart, their votes wake a few at a time. Every busy vote gave receipts again within 18 to 29 s. Members of a quiet one waited 30 s after the last restart.
+- The desk printed a member's id when an outage held up her new code. [Personal data](../docs/personal-data.md) now lists that.
+- Not played: more votes than places, erasing, limits, rehearsals, notices, run-offs, liars and cut links at hosts.
+
+**`overload`** gave no wrong receipt or refusal, and its line kept moving, at 11 to 26 receipts a second from seven authorities on one core. The cause is not established.
+Members already waited before the crowd came, and the generator ran out of its 20,000 files. In 15 s of one authority's profile, compiling took 25%, handshakes 11% and the counter's verifying 10%.
+The scenario has passed before, with 6,123 ballots. It was not run on an earlier release on these cores, so a regression is neither shown nor excluded.
+
 ## Not covered
 
 By the first seven passes:
