@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Json;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.standing.ExtensionCall;
 import org.quorate.lab.fixture.LocalElection;
@@ -38,6 +41,23 @@ class OfficeNotesTest {
 
   private static OfficeSigner office() {
     return holderOf(manifest.definition().registrarIndex(1));
+  }
+
+  @Test
+  void theFrozenNotesReadAsTheyWereWritten() throws IOException {
+    Manifest frozen = Manifest.decode(sample("manifest"));
+    assertEquals(
+        new Announcement(TIME, "Voting is slow tonight."),
+        Announcement.verify(frozen, sample("announcement")));
+    OfficeNote request =
+        OfficeNote.verify(
+            frozen, null, OfficeNote.Use.EXTENSION_REQUEST, sample("extension_request"));
+    assertEquals(new ExtensionCall(TIME, "A long line"), ExtensionCall.decode(request.body()));
+  }
+
+  private static byte[] sample(String name) throws IOException {
+    byte[] json = Files.readAllBytes(Path.of("../testdata/vectors/office/vectors.json"));
+    return HexFormat.of().parseHex(Json.MAPPER.readTree(json).get(name).stringValue());
   }
 
   @Test
