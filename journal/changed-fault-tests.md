@@ -205,3 +205,4 @@ These verdicts are model-reviewed, by reading. The reviewing model made none of 
 | `InterruptedSetUpTest`, `HostCallsTest` | Keys outlive the month | Each had asserted [B2700](bugs/B2700.md). The kills and the clock that is set back remain. |
 
 The new tests were read for races and draws. `StandingDeskTest` withdrew a request while hosts might still be making keys, and a busy host would have failed it. It now presses again, as the page tells an officer to.
+It also stopped the desk as soon as a page showed an extension, which is before the desk stores it. It now waits for that.

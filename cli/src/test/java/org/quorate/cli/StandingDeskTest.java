@@ -36,6 +36,7 @@ import org.quorate.desk.DeskService;
 import org.quorate.desk.Staff;
 import org.quorate.desk.StaffStore;
 import org.quorate.desk.StandingDesk;
+import org.quorate.desk.control.SeenDeadline;
 import org.quorate.desk.prepare.DeskFolder;
 import org.quorate.desk.prepare.OrganiserSteps;
 import org.quorate.election.ElectionFolder;
@@ -360,6 +361,10 @@ class StandingDeskTest {
 
     all.start(failing);
     Eventually.says("(extended)", () -> officer.get(control));
+    // The page shows a look before the desk has stored it.
+    var manifest = ElectionFolder.readManifest(shed.folder.resolve("election"));
+    var stored = new SeenDeadline(shed.folder.resolve("roll.secret"), manifest);
+    Eventually.sees("the stored deadline", stored::get, manifest.definition().closes()::isBefore);
     stopDesk();
     all.stop(Federation.REPLICAS);
     all.ahead = Duration.ofMinutes(60);
