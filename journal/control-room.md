@@ -67,11 +67,11 @@ It found these, which were then changed:
 - The report listed eight "outages" of 2 to 4 s, which were the starved board's stalls. Those under 5 s are now only counted.
 - The wait stayed at 20 s with nobody voting, since servers quote their last receipts' time. It now counts only while the log grows.
 
-The report's longest wait was 113 s, where the crowd's p99 was 94 s. It adds two estimates that overlap in an outage, and says that it is an estimate.
+The report's longest wait was 113 s, where the crowd's p99 was 94 s. It added two estimates that overlap in an outage, which was [B2682](bugs/B2682.md).
 A first try had a rehearsal beside the real vote. Two awake votes filled the three cores, and it got no ballot through before the opening stopped it.
 
 ## Not done
 
-- A rehearsal is limited by the desk's own machine, so it cannot try the brief's 9,000 a second. It has been run only at 3 a second.
+- A rehearsal is limited by the desk's own machine, so it cannot try the brief's 9,000 a second. It has been run at up to 120 a second.
 - A small hosted vote is watched only while someone looks. Its report then says that the desk was not watching.
 - A page learns of the new deadline at its next look at the hours, so its header can trail the notice by up to two minutes.

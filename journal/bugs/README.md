@@ -715,6 +715,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2680](B2680.md) | The desk lists an extended vote as over, and gives confusing advice during an outage | fixed |
 | [B2681](B2681.md) | A desk that has just started records an outage that did not happen | fixed |
 | [B2682](B2682.md) | The scrutineer's report doubles the wait that an outage caused | fixed |
+| [B2683](B2683.md) | A rehearsal blames the nodes for the desk's own slow start | fixed |
 | [B2700](B2700.md) | Hosts erase the only keys that can count receipted ballots | fixed |
 | [B2701](B2701.md) | An authority that missed the set-up's last step erases keys that a count may need | fixed |
 | [B2702](B2702.md) | One host's refusal makes the organiser withdraw a signed vote | fixed |

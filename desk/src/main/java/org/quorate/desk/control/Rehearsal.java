@@ -65,8 +65,8 @@ final class Rehearsal implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** They wake the vote and start its compilers, and their waits are not counted. */
-  private static final int EARLY_MEMBERS = 10;
+  private static final int FEWEST_EARLY = 10;
+  private static final int EARLY_SECONDS = 10;
 
   private static final long LONGEST_GOOD_WAIT_MS = 5_000;
   private static final int OWN_LIMIT_PERCENT = 80;
@@ -91,6 +91,7 @@ final class Rehearsal implements AutoCloseable {
   }
 
   private final int perSecond;
+  private final int early;
   private final int members;
   private final Path dir;
   private final OrganiserKey key;
@@ -111,9 +112,18 @@ final class Rehearsal implements AutoCloseable {
     this.perSecond = perSecond;
     this.key = key;
     dir = folder.resolve("rehearsal");
-    members = EARLY_MEMBERS + perSecond * seconds;
+    early = earlyMembers(perSecond, seconds);
+    members = early + perSecond * seconds;
     String election = electionFile(real, now, seconds);
     thread = Thread.ofPlatform().daemon().name("rehearsal").start(() -> run(election));
+  }
+
+  /**
+   * Those whose waits are not counted. They wake the vote, and have this process compile the client
+   * at the full rate. Otherwise its own slow start would be held against the nodes.
+   */
+  static int earlyMembers(int perSecond, int seconds) {
+    return Math.max(FEWEST_EARLY, perSecond * Math.min(seconds, EARLY_SECONDS));
   }
 
   State state() {
@@ -258,9 +268,10 @@ final class Rehearsal implements AutoCloseable {
           new RehearsalCrowd(
               manifest, SiteLights.of(LightReader.at(manifest, site.toString())), PATIENCE);
       Require.that(
-          crowd.run(codes.subList(0, EARLY_MEMBERS), EARLY_MEMBERS).receipts() > 0,
+          crowd.run(codes.subList(0, FEWEST_EARLY), FEWEST_EARLY).receipts() > 0,
           "no ballot got through, even with no load.");
-      return crowd.run(codes.subList(EARLY_MEMBERS, codes.size()), perSecond);
+      var _ = crowd.run(codes.subList(FEWEST_EARLY, early), perSecond);
+      return crowd.run(codes.subList(early, codes.size()), perSecond);
     }
   }
 
