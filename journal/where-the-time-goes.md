@@ -1,10 +1,11 @@
 # Where the time goes at the peak
 
-**On 128 older cores the machines are busy, so each must be given less to do.** The new front door ends the collapse, but with three sites down the servers give about 7,400 receipts a second of 9,000.
+**On 128 older cores the machines are busy, so each must be given less to do.** One failed site now costs little. With three down the servers give about 7,500 receipts a second of 9,000, and the fullest replicas have no slack either.
+[The run on 1,000 machines](thousand-machines-again.md) has a table of its own.
 
 ## The questions
 
-One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load. The questions of A, B and C were written before their runs. D and E followed on C's machines, and theirs were written afterwards.
+One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load. The questions of A, B and C were written before their runs. So was G's. Those of D, E and F were written afterwards.
 
 | run | question | workload | commit | EPYC family | answer |
 |---|---|---|---|---|---|
@@ -12,11 +13,60 @@ One machine of 32 cores is full at about 1,200 members a second, so it cannot sh
 | B | The same | The same | 2f6ad2a3 | 25 | Yes |
 | C | With the board's and the sealer's changes, what bounds the main job? | `kestrel-sites-fail`, lean voters | c9933cee | 25 | The generators did. They lost 134,398 voters, and say nothing of the servers |
 | D | Were the lean voters to blame? | The same, all voters real | c9933cee | 25 | No. It was stopped after two minutes |
-| E | Was it [ZGC on the generators](collectors.md#on-separate-machines), or their ports? | The same | c9933cee | 25 | One of those. The table below is of this run |
+| E | Was it [ZGC on the generators](collectors.md#on-separate-machines), or their ports? | The same | c9933cee | 25 | One of those. See [the earlier table](#the-earlier-table) |
+| F | After the cheaper sealer, the end of herding and vouching on a busy board, what bounds the main job? | The same, lean voters | bb466806 | 25 | The replicas. Seven were full, and three a third as busy |
+| G | Once their work is spread, does the board keep up with one site down, and with three? | The same | be7d95a3 | 25 | With one, yes. [The table](#the-table) is of this run |
 
-The servers were those of `kestrel-evening.hosts`, with `--warm-up`. A and B had 50 generators of four cores, and C to E had 40, on one set of machines. Six to ten machines ran a profiler. Each ran once.
+The servers were those of `kestrel-evening.hosts`, with `--warm-up`. A and B had 50 generators of four cores, C to E had 40, on one set of machines, and F and G had 32. Three to ten machines ran a profiler. Each ran once.
 
 ## The table
+
+Run G: 1,725,924 ballots at up to 9,000 a second, 60 ms apart, on processors with AVX-512. Every promise held, and nobody who had cast in time was refused. `scripts/show-time` prints these figures.
+
+| | the limit | calm | one site down | three sites down |
+|---|---|---|---|---|
+| Seconds of the run | | 60 to 150 | 150 to 175 | 200 to 225 |
+| Receipts a second | 9,000 come | all who cast | 8,916 | 7,533 |
+| The typical wait, ms | 240 | 443 | 544 | 2,028 |
+| The slowest 1% | | 898 | 1,022 | 10,883 |
+| CPU a receipt, ms: servers, replicas, counters | 1.6 in all | 4.2, 1.9, 0.5 | 4.2, 1.9, 0.8 | 4.6, 1.9, 0.9 |
+| The median server's machine: computing, kernel and network, disk, stolen, idle | | 34, 23, 0, 16, 27% | 45, 28, 0, 7, 21% | 48, 30, 0, 11, 11% |
+| The busiest replica's machine, which a counter shares | | 44, 28, 1, 10, 17% | 58, 29, 0, 7, 5% | 60, 27, 0, 8, 4% |
+| Mbit/s that the median server sends; the busiest replica's machine | | 132; 494 | 171; 580 | 148; 801 |
+| All members waited for, mean ms: home, a silent server, a line, the sealer, the board | | 9, 0, 0, 0, 458 | 9, 2, 8, 0, 552 | 19, 85, 1,129, 275, 1,470 |
+| The slowest 1% did | | 41, 3, 8, 3, 1,069 | 47, 83, 213, 27, 824 | 55, 949, 4,933, 725, 5,976 |
+
+**How the limits are counted.** A sealed ballot needs four round trips of 60 ms: hers to the sealer, one for the acks, one and a half for consensus, and half of one for the head.
+The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its-floor.md), and we allow the rest for one handshake and her messages. So the calm wait is 1.8 times its limit, and CPU 4.1 times.
+
+| phase, in seconds from the start of the load | half of the machines | 90% | the last |
+|---|---|---|---|
+| Processes started | -94.0 | -93.8 | -93.5 |
+| Set-up of 4.2 million members | -54.7 | -49.6 | -44.8 |
+| The tally, after the close at 250.6 | 264.0 | 268.1 | 268.1 |
+| Every voter answered | 272.5 | 274.8 | 276.2 |
+
+**Why the last were last.** The last counter was of a site that had been cut off. All counters were late, since they now [work on idle cores](counters-on-idle-cores.md), and there were few.
+With three down, the slowest members stood in the line of a full server, and then waited for a full board. The hosts took 9 to 46% of the twelve surviving servers' cores, and 36% of one of the seven replicas'.
+
+Two things are not explained. In second 217 only 26 receipts came, and no node logged anything. In seconds 48 to 60 of the ramp the p99 was 2 to 3 s, at the board.
+
+| the same workload, on other machines each time | 0.6.0 | E | F | G |
+|---|---|---|---|---|
+| Receipts a second with one site down; with three | | 8,696; 7,360 | 7,996; 6,560 | 8,916; 7,533 |
+| p99 of the worst 5 s | 52 s | spoiled by generators | 26 s | 13 s |
+| Cast over 2 s before the close, and refused | 124,940 | 47,921 | 12,428 | 0 |
+| Handshakes for a visit | | 1.55 | 1.34 | 1.27 |
+| From the close to the tally | 12 s | 4.8 s | 17.8 s | 13.8 s |
+
+## What stands in the way
+
+1. **The servers' CPU, with three sites down.** Twelve machines give Java about 2.1 cores each, since the kernel, the tunnel and the host take the rest. One's 1.9 cores were members' connections 0.78, casting 0.72, peers' links 0.19 and the stock 0.10.
+   They need a fifth more to keep up, and more than that for a p99 under 1 s. [No large part is left](a-cheaper-server.md) in the connections, but for the TLS library's arithmetic and the number of round trips.
+2. **Replicas that share a machine with a counter.** With three down a quorum needs all seven that are left, and two of those had 4% idle. A counter's threads yield, but the traffic that it reads does not.
+3. **Second handshakes.** The workload's floor is 1.06 for a visit. [The rest](second-handshakes.md) are mostly hellos after a late ack.
+
+## The earlier table
 
 Run E: 1,665,537 ballots at up to 9,000 a second, 60 ms apart. Every promise held. `scripts/show-time` prints these figures, but for the waits, which are from every 20th attempt.
 Two generators of 40 fell behind from 140 s on, and their voters are 5% of all. So from then the p99 is theirs, and the p90 says more about the servers.
@@ -34,9 +84,6 @@ Two generators of 40 fell behind from 140 s on, and their voters are 5% of all. 
 | The busiest replica's machine, which a counter shares | | 55, 28, 1, 7, 10% | 97% busy | 67, 24, 0, 8, 1% |
 | Mbit/s that the median server sends | | 131 | | 144 |
 | The quickest 90% waited for, mean ms: home, a silent server, a line, the sealer, the board | | 5, 0, 0, 0, 503 | 7, 1, 6, 0, 613 | 20, 162, 1,186, 515, 983 |
-
-**How the limits are counted.** A sealed ballot needs four round trips of 60 ms: hers to the sealer, one for the acks, one and a half for consensus, and half of one for the head.
-The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its-floor.md), and we allow the rest for one handshake and her messages. So the calm wait is 2.1 times its limit, and CPU 4.6 times.
 
 | phase, in seconds from the start of the load | half of the machines | 90% | the last |
 |---|---|---|---|
@@ -61,7 +108,7 @@ The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its
 
 0.6.0's run had a longer workload with faults of the same kinds. A and B each had 2,065,360 ballots, and kept every promise. No two columns shared machines.
 
-## What stands in the way
+## What stood in the way after run E
 
 1. **The servers' CPU, with three sites down.** Twelve machines give Java about 2.1 cores each, since the kernel and the tunnel take the rest. A calm server's 1.8 cores were casting 0.74, members' connections 0.55, peers' links 0.22 and the stock 0.18.
    They need a fifth more to keep up, and more than that for a p99 under 1 s.
@@ -74,10 +121,4 @@ The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its
 
 - We expected B's counters to skip most proofs, and they took 949 µs a ballot. [Six own replicas were seldom quick](four-organisations-vouch.md) on a busy board.
 - We blamed C on the lean voters, and D showed the same with real ones.
-
-## Later questions
-
-| run | question | written |
-|---|---|---|
-| F | After the cheaper sealer, the end of herding and vouching on a busy board, what bounds `kestrel-sites-fail` on 128 cores? | After its run |
-| G | F showed seven replicas full and three idle. Once their work is spread, does the board keep up with one site down, and with three? One machine cannot fill a replica | Before |
+- We expected F to show the servers again. Making vouching hold on a busy board had put all verifying on six machines, so one failed site cost a p99 of 15 s.
