@@ -80,6 +80,13 @@ Both elections played `thousand-machines` at a twelfth of its rate, 2,500 a seco
 
 Neither run shows more than 256 machines at once, the lights of more than 49 servers, or sequencers at 30,000 a second on family 25.
 
+## T: the thousand
+
+The question, written before the run: do 1,000 machines, generators included, carry 30,000 ballots a second from home with a p99 under 1 s and an exact tally, while one site fails?
+If not, which role limits them? What do the board and a generator spend on a ballot at that size?
+The smaller runs cannot say: none had more than 224 machines, or 30,000 a second from servers and voters.
+We expect the rate and the exact tally, a healthy p99 near 0.9 s, and 1.1 to 1.8 s in the outage's first seconds.
+
 ## What grew with the machines
 
 | what | how we knew | now |
