@@ -87,6 +87,8 @@ If not, which role limits them? What do the board and a generator spend on a bal
 The smaller runs cannot say: none had more than 224 machines, or 30,000 a second from servers and voters.
 We expect the rate and the exact tally, a healthy p99 near 0.9 s, and 1.1 to 1.8 s in the outage's first seconds.
 
+The pool refused more than 500 machines. So the question, again before the run, is its half: do 500 machines carry 15,000 a second, which is the same rate for each machine?
+
 ## What grew with the machines
 
 | what | how we knew | now |
