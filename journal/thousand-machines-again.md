@@ -3,6 +3,8 @@
 The aim is 30,000 ballots a second from home on 1,000 machines of one or two cores, with a p99 under 1 s while a site fails. Such a run costs hundreds of core-hours, so smaller ones came first.
 [The earlier attempt](a-thousand-machines.md) stopped at 310 machines.
 
+**The thousand has still not run, since the pool gave 500 at most.** [Those carried 15,000 a second](#t-half-of-the-thousand), with a p99 of 930 ms in the worst 5 s. The board and the generators missed their aims for CPU.
+
 ## The questions
 
 Each was written before its run. Each ran once, with sites 60 ms apart, and kept every promise. The processors were whatever the pool gave.
@@ -12,6 +14,7 @@ Each was written before its run. Each ran once, with sites 60 ms apart, and kept
 | R1 | What does one server carry on one core, and on two? How long do set-up and the check take for a roll of three million? | 104, with a tenth of the servers and workers | b4e4b8e9 | 25, AVX2 |
 | B1 | Do the board and the counters carry 30,000 a second from 500 sealers, on machines of one or two cores, while a site fails? What grows with the rate that R1 could not show: following the log, a sequencer's feeds, pings, and counting? | 224, with ready-made ballots | 19787729 | 26, AVX-512 |
 | R2 | With the cheaper sealer and generator, does each machine carry its part of 30,000 a second with a p99 under 1 s? Do servers need two cores for that? Does compiling earlier help them? | Two elections side by side, each a twelfth of the thousand | ee93cd93 | 25, AVX-512 |
+| T | [Does the whole system meet the aim?](#t-half-of-the-thousand) | 500, at half the rate | ad9640c9 | 26, AVX-512 |
 
 ## R1: one core is not enough with AVX2
 
@@ -69,7 +72,7 @@ Both elections played `thousand-machines` at a twelfth of its rate, 2,500 a seco
 
 ## The layout
 
-`thousand-machines.hosts` has 1,616 cores, where the design had 1,010. It is worked out for R2's processors, and has not run.
+`thousand-machines.hosts` has 1,616 cores, where the design had 1,010. It is worked out for R2's processors, and has not run. T had a layout of its own.
 
 | | machines | each takes a second | why |
 |---|---|---|---|
@@ -78,9 +81,9 @@ Both elections played `thousand-machines` at a twelfth of its rate, 2,500 a seco
 | Generators of one core | 383 | 78 voters | They just kept up at 83 |
 | Sequencers; counters and shards; the lights | 10; 14; 6 | | |
 
-Neither run shows more than 256 machines at once, the lights of more than 49 servers, or sequencers at 30,000 a second on family 25.
+None of these three runs shows more than 256 machines at once, the lights of more than 49 servers, or sequencers at 30,000 a second on family 25.
 
-## T: the thousand
+## T: half of the thousand
 
 The question, written before the run: do 1,000 machines, generators included, carry 30,000 ballots a second from home with a p99 under 1 s and an exact tally, while one site fails?
 If not, which role limits them? What do the board and a generator spend on a ballot at that size?
@@ -88,6 +91,88 @@ The smaller runs cannot say: none had more than 224 machines, or 30,000 a second
 We expect the rate and the exact tally, a healthy p99 near 0.9 s, and 1.1 to 1.8 s in the outage's first seconds.
 
 The pool refused more than 500 machines. So the question, again before the run, is its half: do 500 machines carry 15,000 a second, which is the same rate for each machine?
+
+**They do, with an exact tally, and with more than half of their time idle.** Every promise held for 1,236,722 ballots. [Performance](../docs/performance.md#small-machines) has the machines and the command.
+
+- **The layout is roomier than half of the thousand's:** 998 cores, where half is 808. A first 384 machines had been given back when the rest were refused, and some of them lacked AVX-512. So we sized for such processors, and then got the newest.
+  A server took 71 ballots a second, where the thousand's takes 89. A generator had two cores, and played 152 members a second.
+- **The p99 is under 1 s in every 5 s, but not in every second.** The outage's first four seconds had 846, 908, 1,084 and 901 ms. Hasty members' worst 5 s had 1,141.
+- **Two aims for CPU are missed.** The board took 5.3 ms a ballot for an aim of 2.5, and the generators 2.8 for an aim of 1.
+- The drill played the distance and the outage inside its processes. Seven machines ran a profiler. The run cost 172 core-hours, and the machines that were given back 34.
+
+### Where the time went
+
+The workload fixes the run's length, so the limits are those of a wait and of a ballot's CPU. [Where the time goes](where-the-time-goes.md#the-table) says how they are counted, and the 1.6 ms is an estimate.
+A machine's shares are means over its role. Sending is part of the kernel's share, and so is the kernel's work for the disk.
+
+| | the limit | healthy | site 3 cut off |
+|---|---|---|---|
+| Seconds of the run | | 40 to 85 for waits; 60 to 85 for the rest | 85 to 105 |
+| Receipts a second | 15,000 come, not all for a receipt | 14,833 | 14,820 |
+| The typical wait, ms | 240 | 384, or 1.6 times the limit | 405 |
+| The slowest 1%; the longest | | 577; 1,321 | 747; 1,826 |
+| CPU a receipt without the generators, ms | 1.6 | 11.9, or 7.4 times the limit | 12.4 |
+| Of that: servers; workers; sequencers; counters and shards; lights | | 6.24; 4.86; 0.41; 0.32; 0.05 | 6.46; 5.09; 0.38; 0.45; 0.05 |
+| The generators' CPU a receipt, ms | | 2.81 | 2.92 |
+| Servers: computing, kernel and network, waiting for the disk, stolen, idle | | 20, 18, 0, 5, 57% | 21, 18, 0, 6, 55% |
+| Workers: the same | | 17, 20, 2, 5, 56% | 18, 21, 2, 6, 53% |
+| Sequencers | | 25, 32, 1, 3, 40% | 24, 29, 1, 4, 43% |
+| Counters | | 16, 9, 0, 1, 74% | 26, 9, 0, 2, 64% |
+| Generators | | 19, 22, 0, 6, 53% | 20, 23, 0, 7, 51% |
+| Mbit/s sent by a server; a worker; a sequencer | | 24; 99; 112 | 23; 110; 103 |
+| All members waited for, mean ms: home, a silent server, a line, the sealer, the board | | 8, 0, 0, 0, 385 | 9, 2, 4, 1, 405 |
+| The slowest 1% waited for | | 123, 2, 3, 4, 536 | 17, 104, 239, 90, 411 |
+
+The outage's means include the machines that were cut off. No lines stood at the servers when healthy, so idle machines were waiting for members, and members for the board.
+
+| phase, in seconds from the start of the load | half of the machines | 90% | the last |
+|---|---|---|---|
+| Processes started | -103.8 | -103.4 | -102.9 |
+| Set-up of the throwaway election | -89.5 | -88.4 | -87.4 |
+| Set-up of 1.35 million members | -75.8 | -74.2 | -71.7 |
+| The warm-up ended | -13.3 | -13.3 | -13.3 |
+| Ready | -11.3 | -6.7 | -6.3 |
+| Seven counters' openings, after the close at 113. The tally needs four | 116.0 | 120.2 | 120.2 |
+| Every voter answered | 124.3 | 125.1 | 126.2 |
+
+The record was copied by 154 s, and audited by 182 s.
+
+**Why the last were last.**
+
+- **The last counter had a fault.** It was site 3's, and was 96% busy catching up between the outage's end and the close.
+- **The last machine to be ready was a slower one.** It was a worker, which lost 44 to 49% of its time to its host throughout the load. Eleven of the 499 lost over 30% in the healthy seconds.
+- **The last voters cast after the close.** Members came until 105 s and then read, so about 46,000 cast late and were refused. So were 463 who cast in the last 2 s before it.
+- **The slowest 1%, when healthy,** waited 150 ms longer than others for the board, and 115 ms longer at home. Their time at home includes a generator's lateness: 57 of 99 fell over 200 ms behind at some time, by 497 ms at most.
+- **The slowest 1% in the outage** made 3.1 tries, and lost their time to silent servers and lines. The board took no longer for them than for others.
+- We did not look into the tails of the set-up, which are under 3 s.
+
+### The next limit
+
+No role was full, so the run did not reach a limit. These are the nearest.
+
+1. **Sequencers are the busiest role, and cannot be spread.** They were 60% busy, and site 3's was 91% busy while it caught up.
+   But their CPU grows slowly: each took 0.50 cores during the ramp, at a mean of 4,600 a second, 0.60 at 14,800, and in B1 0.66 at 30,000. So B1's guess of six cores, which took CPU to follow the rate, is probably too high.
+   What follows the rate is their traffic, at 7.5 Mbit/s for each 1,000 ballots a second in both runs.
+2. **Workers are uneven.** When healthy, the machines at the tenth and the ninetieth percentile of busy time gave Java 0.29 and 0.67 cores. In the outage the busiest gave it 1.05, sent 287 Mbit/s and was 89% busy, while the median was 44% busy.
+3. **Much of the board's CPU does not follow the rate.** 160 workers took 72 cores here, and B1's 180 took 111 for twice the rate. A line through the two runs gives 2.6 ms a ballot and 34 cores besides, but their builds and machines differ.
+   In two profiled workers, the network's threads were a third of the CPU. Verifying was a quarter in one, and next to nothing in the other.
+4. **The JVMs were still compiling.** That took a quarter of the profiled server's CPU, and 10 to 14% of the two workers'. A longer run should cost less.
+
+The profiled generator spent 70% of its CPU in the lean voters' loop, and 10% in the compiler. So the real voters, one in 32, are not what keeps it from 1 ms.
+
+### What 100,000 a second would take
+
+This is worked out, not measured.
+
+| | at this run's load for each machine | what would have to change |
+|---|---|---|
+| Servers of two cores | 1,400 | They were 43% busy, so fewer would do. R1 suggests that two cores give Java about one, which at 6.2 ms is 650 machines with no slack |
+| Workers of two cores | 1,080, or 600 at B1's load | An even spread of the work, since the busiest is full first |
+| Sequencers | Each sends 750 Mbit/s with today's 16 to 18 workers | Each worker gets its own feed, so with 60 it would be about 2.5 Gbit/s. Feeds must pass from worker to worker |
+| Generators of two cores | 670 | 1 ms a voter would make it 240 |
+
+So it takes 2,000 to 2,500 small machines and their generators, with the feeds changed. A thousand machines of two cores give Java about 960 cores.
+To fit there with a third to spare, and with the generators elsewhere, a ballot must cost 6.4 ms, where it now costs 11.9.
 
 ## What grew with the machines
 
