@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,6 +33,8 @@ import org.quorate.lab.drill.workload.WorkloadFile;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.operations.StatusMetrics;
+import org.quorate.operations.StatusProbe;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
@@ -183,7 +186,10 @@ class LiveCommandsTest {
 
   @Test
   void everyMetricInTheOperatorsPageIsServed() throws IOException {
-    String served = metrics(worker(1)) + metrics(Endpoints.counter(rig.manifest().definition(), 1));
+    String served =
+        metrics(worker(1))
+            + metrics(Endpoints.counter(rig.manifest().definition(), 1))
+            + StatusMetrics.of(new StatusProbe(rig.manifest(), rig.network()).ask(Instant.now()));
     List<String> named =
         Pattern.compile("`((quorate|process|jvm)_[a-z_]+)")
             .matcher(Files.readString(Path.of("../docs/monitoring.md")))
