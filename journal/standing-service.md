@@ -134,7 +134,7 @@ It found no way to seat a stranger, or to use one vote's call or note in another
 | 3 | At [the desk for many votes](desk-for-many-votes.md): "Send my code again" and the portal, staff who see only their own co-operative's votes, a backup with no shell, and sites that outlast the desk |
 | 4 | The operator's page is in English only, and does not tell her by itself that something waits |
 | 5 | The registrar's and the officer's requests to a sleeping vote wait in line with strangers'. They are signed, so `MemberCheck` could tell them apart |
-| 6 | A drill with real kills, whose record of clients' requests across several votes is checked. `InterruptedSetUpTest` only leaves the files that each kill would, and the other tests stop hosts in order. No test has a crowd, a halt or a fork beside a healthy vote |
+| 6 | A test with real kills. [One record across five votes](independent-check.md) was checked, with a harness that is not in the project. `InterruptedSetUpTest` only leaves the files that each kill would, and the other tests stop hosts in order. No test has a crowd, a halt or a fork beside a healthy vote |
 | 7 | A node's peers' buffers are sized for the whole heap, and its share is fixed when it starts. Its own metrics are not served, and lines that its virtual threads log do not name its vote |
-| 8 | A trial from the installed package, two registrars, and a change of address. The host's unit has been verified and its command run by an unprivileged user, but not under systemd, and the desk has none |
+| 8 | Two registrars, and a change of address. The unpacked package has been tried, but neither the host's unit nor the desk's has run under systemd |
 | 9 | Erased votes' records count towards no limit, so only `host delete` bounds their disk. A host with only a replica learns of no result or extension |
