@@ -51,7 +51,9 @@ The cores are nearly always full, so each queue has a priority.
 | `line.test.ts` | It assumed a gate that admits 96, which slow steps halve: [B2099](bugs/B2099.md). |
 | `profiles.test.ts`, `sections.test.ts`, a link in the journal | Real: two changes to the page, and a renamed heading. |
 | `hedging.test.ts`, once: a third post where a hello was expected | Not proven. By reading the test, a slow answer on crowded cores makes her ask other servers sooner than it assumes. It now has the tag `prompt`. |
-| `net`'s leak trap, once: a client's TLS engine | Not reproduced. Our guess is a connection that came up while its loop was ending, and `Dialer` now starts no handshake then. |
+| `net`'s leak trap, twice: a client's TLS engine | Real: [B2760](bugs/B2760.md). We first guessed at a connection that came up while its loop was ending. |
+| `notices.test.ts`, one run in four | It assumed that a member's number picks her server, which is now a random draw. We first blamed crowded cores, and only halved the chance. |
+| `relay.test.ts` and `next-person.test.ts`, with three jobs on four cores | A late receipt brought a second post, and Chromium chose not to keep a page. Both are allowed, and the tests now allow them. |
 | `EchoTest`, twice | Real: [B2140](bugs/B2140.md). We first blamed crowded cores, and gave it priority, which did not help. |
 
 ## Ports

@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -51,12 +53,19 @@ final class EventLoops {
   private final EventLoopGroup group;
   private final List<EventLoop> loops = new ArrayList<>();
 
+  /** Each loop's own, in the same order. */
+  private final List<IoHandler> handlers = new ArrayList<>();
+
   EventLoops(String name, int threads) {
+    IoHandlerFactory kind = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory(name),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            loop -> {
+              handlers.add(kind.newHandler(loop));
+              return handlers.getLast();
+            });
     ConnectionLimit.PUBLIC.setAside(FILES_OF_A_LOOP * threads, group.terminationFuture());
     group.forEach(loop -> loops.add((EventLoop) loop));
   }
@@ -121,7 +130,18 @@ final class EventLoops {
     }
   }
 
+  /** Each loop closes its own sockets, since Netty skips that if the end comes during a task. */
   Future<?> shutDown() {
-    return group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    for (int i = 0; i < loops.size(); i++) {
+      EventLoop loop = loops.get(i);
+      IoHandler handler = handlers.get(i);
+      run(
+          loop,
+          () -> {
+            var _ = loop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+            handler.prepareToDestroy();
+          });
+    }
+    return group.terminationFuture();
   }
 }
