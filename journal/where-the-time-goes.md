@@ -5,7 +5,7 @@
 
 ## The questions
 
-One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load. The questions of A, B and C were written before their runs. So was G's. Those of D, E and F were written afterwards.
+One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load. The questions of A, B and C were written before their runs. So were those of G, H and I. Those of D, E and F were written afterwards.
 
 | run | question | workload | commit | EPYC family | answer |
 |---|---|---|---|---|---|
@@ -16,6 +16,8 @@ One machine of 32 cores is full at about 1,200 members a second, so it cannot sh
 | E | Was it [ZGC on the generators](collectors.md#on-separate-machines), or their ports? | The same | c9933cee | 25 | One of those. See [the earlier table](#the-earlier-table) |
 | F | After the cheaper sealer, the end of herding and vouching on a busy board, what bounds the main job? | The same, lean voters | bb466806 | 25 | The replicas. Seven were full, and three a third as busy |
 | G | Once their work is spread, does the board keep up with one site down, and with three? | The same | be7d95a3 | 25 | With one, yes. [The table](#the-table) is of this run |
+| H | At the target's size, 221 older cores or 128 newer, is the p99 under 1 s in every 5 s, and no wait over 5 s? | `kestrel-sites-fail`, lean voters | ad9640c9 | | |
+| I | The same, through the evening that collapsed 0.6.0 | `kestrel-rough-evening`, lean voters | ad9640c9 | | |
 
 The servers were those of `kestrel-evening.hosts`, with `--warm-up`. A and B had 50 generators of four cores, C to E had 40, on one set of machines, and F and G had 32. Three to ten machines ran a profiler. Each ran once.
 
