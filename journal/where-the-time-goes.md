@@ -1,6 +1,7 @@
 # Where the time goes at the peak
 
 **On 128 older cores the machines are busy, so each must be given less to do.** One failed site now costs little. With three down the servers give about 7,500 receipts a second of 9,000, and the fullest replicas have no slack either.
+[On 221 older cores](#at-the-targets-size) they keep up, and the p99 still misses 1 s.
 [The run on 1,000 machines](thousand-machines-again.md) has a table of its own.
 
 ## The questions
@@ -16,10 +17,11 @@ One machine of 32 cores is full at about 1,200 members a second, so it cannot sh
 | E | Was it [ZGC on the generators](collectors.md#on-separate-machines), or their ports? | The same | c9933cee | 25 | One of those. See [the earlier table](#the-earlier-table) |
 | F | After the cheaper sealer, the end of herding and vouching on a busy board, what bounds the main job? | The same, lean voters | bb466806 | 25 | The replicas. Seven were full, and three a third as busy |
 | G | Once their work is spread, does the board keep up with one site down, and with three? | The same | be7d95a3 | 25 | With one, yes. [The table](#the-table) is of this run |
-| H | At the target's size, 221 older cores or 128 newer, is the p99 under 1 s in every 5 s, and no wait over 5 s? | `kestrel-sites-fail`, lean voters | ad9640c9 | | |
-| I | The same, through the evening that collapsed 0.6.0 | `kestrel-rough-evening`, lean voters | ad9640c9 | | |
+| H | At the target's size, 221 older cores or 128 newer, is the p99 under 1 s in every 5 s, and no wait over 5 s? | `kestrel-sites-fail`, lean voters | ad9640c9 | 25 | No: the worst 5 s gave 1.9 s. The longest wait was 4.1 s. See [below](#at-the-targets-size) |
+| I | The same, through the evening that collapsed 0.6.0 | `kestrel-rough-evening`, lean voters | ad9640c9 | 25 | No. Seven generators fell behind, and it was stopped with no verdict. The others' worst 5 s gave 5.1 s |
 
-The servers were those of `kestrel-evening.hosts`, with `--warm-up`. A and B had 50 generators of four cores, C to E had 40, on one set of machines, and F and G had 32. Three to ten machines ran a profiler. Each ran once.
+In A to G the servers were those of `kestrel-evening.hosts`, with `--warm-up`. A and B had 50 generators of four cores, C to E had 40, on one set of machines, and F and G had 32. Three to ten machines ran a profiler.
+H and I ran in turn on the servers of `kestrel-sites-fail.hosts`, with `--warm-up`, 32 generators of four cores and no profiler. Each row is one run.
 
 ## The table
 
@@ -67,6 +69,41 @@ Two things are not explained. In second 217 only 26 receipts came, and no node l
    They need a fifth more to keep up, and more than that for a p99 under 1 s. [No large part is left](a-cheaper-server.md) in the connections, but for the TLS library's arithmetic and the number of round trips.
 2. **Replicas that share a machine with a counter.** With three down a quorum needs all seven that are left, and two of those had 4% idle. A counter's threads yield, but the traffic that it reads does not.
 3. **Second handshakes.** The workload's floor is 1.06 for a visit. [The rest](second-handshakes.md) are mostly hellos after a late ack.
+
+## At the target's size
+
+Runs H and I had 221 older cores with AVX-512. [Performance](../docs/performance.md#the-peak-on-many-machines) has their main figures.
+
+| the slowest 1% waited for, mean ms | home | a silent server | a line | the sealer | the board | from |
+|---|---|---|---|---|---|---|
+| H, 0 to 60 s: the ramp | 118 | 1 | 1 | 11 | 1,578 | every attempt |
+| H, 42 to 47 s: its worst 5 s | 63 | 0 | 0 | 0 | 1,850 | 7 attempts, of every 20th |
+| H, 60 to 150 s: calm | 27 | 1 | 1 | 2 | 927 | every attempt |
+| H, 200 to 205 s: three sites fail | 560 | 190 | 568 | 33 | 692 | 22 attempts, of every 20th |
+| H, 200 to 225 s: they are down | 198 | 91 | 378 | 23 | 739 | every attempt |
+| I, 165 to 170 s: about its worst 5 s | 268 | 400 | 2,132 | 2,885 | 1,564 | every fourth attempt of 25 generators |
+
+**In H the servers kept up, and every promise held.** With three sites down they gave 8,830 receipts a second for 8,938 casts. The busiest server's machine was 79% busy, and the busiest replica's 69%. The calm wait was 388 / 790 ms.
+
+**Its worst 5 s had no fault.** They were in the ramp, at about 3,000 ballots a second, and the time went at the board: even the median was 851 ms. G had such seconds, and so had run I, with a p99 of 3.2 s from 25 to 30 s. No replica logged anything then, and the cause is not known.
+The next worst were those in which three sites fail, with 1.6 s. In the sample the p99 also reached 1.1 s twice in calm seconds. Three generators were behind for about a minute each, and their voters were 5,566 of the 20,333 in the run's slowest 1%. Their hosts took up to 68% of their cores.
+
+**Handshakes rose to 1.72 for a visit,** from G's 1.27, since members said 1.76 million hellos and not 350,000. A member says hello on arrival if the lights are [quiet](../docs/spec/lights.md), which is under a third of a server's cores.
+The median server used 2.1 of its 7 at the peak, so we take that to be the cause. Hellos fell from about 8,200 a second to 950 while three sites were down.
+
+**Run I did not finish.** Six generators fell 21 to 146 s behind, and made 2.9 to 8.9 connections a visit. A seventh still had 14,000 voters waiting at 495 s, when the other 31 had ended. We then stopped the run, at about 2,046,000 receipts, so nothing was tallied or audited.
+With the six, the sample's p99 is 160 s. The other 25 were at most 1.3 s behind. Their figures are not those of a clean run: the servers gave about 8,100 receipts a second from 103 to 249 s, and also bore the seven's spare connections. Two of the seven shared machines with the lights.
+Since the machines started, hosts had taken 8 to 32% of the seven's cores, and 1 to 14% of the others'. Three of the seven were H's late ones. So 32 generators of four cores were too few for this workload on these machines.
+
+The 25's worst 5 s began at 167 s. Sites were then killed in turn, 8 s apart, while one authority lied, and the p99 of each 5 s from 160 to 195 s was over 2 s. Most of that time went in lines and at sealers, and servers logged that they were short of CPU.
+
+**What stands in the way at this size,** in the order that we would take it:
+
+1. **The board's slow seconds in the ramp.** They set H's worst 5 s, with CPU to spare over that minute. The next step is a profile of the replicas in those seconds.
+2. **Servers that restart in turn.** They set run I's worst 5 s. We did not measure how much of that is cold code.
+3. **The seconds in which three sites fail.** The slowest then wait at home, in a line and at the board in about equal parts.
+4. **Hellos at the peak,** about four for each five visits.
+5. **Generators that never catch up,** as in E. Run I must run again with more of them before it can give a verdict.
 
 ## The earlier table
 
