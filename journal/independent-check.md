@@ -738,7 +738,43 @@ One plant was first missed, and was corrected: it listed as waiting a member who
 
 **`overload`** gave no wrong receipt or refusal, and its line kept moving, at 11 to 26 receipts a second from seven authorities on one core. The cause is not established.
 Members already waited before the crowd came, and the generator ran out of its 20,000 files. In 15 s of one authority's profile, compiling took 25%, handshakes 11% and the counter's verifying 10%.
-The scenario has passed before, with 6,123 ballots. It was not run on an earlier release on these cores, so a regression is neither shown nor excluded.
+The scenario has passed before, with 6,123 ballots.
+
+### `overload` in turn with 0.6.0
+
+Release 0.6.0 (`250c66c7`) and `21948d9a` ran in turn, three times each, on an AMD EPYC of family 25 without AVX-512 that ran nothing else. Each cell has the runs in order.
+
+```sh
+ulimit -n 20000
+timeout -s KILL 214 taskset -c 0-6 ./quorate drill independent --out check-run overload
+```
+
+In both builds `Electorate.note` also printed each visit's outcome, start and end. A script read each process's files and threads from `/proc` every 2 s.
+The *backlog* runs from the confining of the authorities to one core until at most two visits are left. A visit includes her reading, which for 1,500 members is up to 10 s before the backlog.
+
+| | 0.6.0 | `21948d9a` |
+|---|---|---|
+| Visits with no answer after the scenario's 120 s | 0; 0; 0 | 0; 0; 0 |
+| Of those 120 s, used | 64; 56; 58 | 76; 78; 87 |
+| Verdict | none; passed; passed | none; passed; none |
+| Receipts, with those before and after the backlog | 11,777; 9,746; 9,286 | 9,271; 9,243; 11,733 |
+| Most visits at once | 5,304; 5,192; 5,212 | 5,221; 5,200; 5,358 |
+| The backlog, s | 73; 65; 67 | 85; 86; 100 |
+| Its receipts a second: mean | 74; 83; 81 | 65; 64; 59 |
+| From 10 to 40 s | 79; 87; 82 | 108; 97; 100 |
+| From 40 to 60 s | 81; 92; 89 | 33; 36; 35 |
+| Longest visit, s | 81; 75; 76 | 93; 94; 107 |
+| TCP connections that all processes opened in the backlog | 45,794; 42,871; 44,395 | 34,583; 35,970; 38,027 |
+| The generator's open files, at most, as sampled | 9,918; 9,047; 8,691 | 18,137 in each |
+| It reported that it had run out of files | never | in each run |
+| Authorities' CPU in the backlog, s | 73; 66; 70 | 85; 85; 102 |
+| Of that, compiling | 20; 19; 20 | 22; 22; 27 |
+
+The three runs with no verdict were killed at 214 s, after everyone in the crowd had her answer.
+
+**The failure did not recur on quiet cores, but the new build is slower in every run ([B2740](bugs/B2740.md)).** It leads for 40 s, and then falls to about a third of its rate for 20 s.
+Compiling does not explain the gap, since it takes 26 to 29% of the authorities' CPU in both builds. The generator holds twice the files, and runs out of them only in the new build.
+Whether that causes the fall is not shown, since no run had a higher limit. Nor is it shown why the failed run, on a shared machine, was slower still.
 
 ## Not covered
 
