@@ -217,6 +217,32 @@ This is `freezes-in-turn` on commit aa08694a, on an AMD EPYC of family 25 withou
 The machine was over 90% busy for some seconds of every run, and for at least 17 s of 0.6.0's first. In both builds the worst 5 s rose with what the host took.
 Replicas used more CPU than 0.6.0's in every run, and the cause was not sought.
 
+### Freezes in turn, on a busy host
+
+This is the same workload on commit 2360ace7, on the same kind of processor. Each run had a limit of 125 s. The new build's first reached it and gave no report, so it has no verdict.
+Every promise held in the other five, with 36,130 ballots.
+
+| | 0.6.0 | 2360ace7 |
+|---|---|---|
+| CPU seconds that the host took | 415; 709; 175 | 1,444; 301; 564 |
+| p99 of the worst 5 s, ms | 23,266; 11,707; 10,386 | none; 11,091; 19,683 |
+| Longest wait, s | 30.8; 16.0; 17.4 | none; 13.7; 24.3 |
+| Healthy p50, ms | 1,688; 678; 796 | none; 1,015; 3,381 |
+| Healthy p99, ms | 10,516; 1,809; 3,419 | none; 3,957; 9,412 |
+| Connections a visit | 3.53; 1.89; 1.87 | none; 1.91; 2.39 |
+| Most who waited at once | 7,759; 3,872; 3,744 | none; 3,807; 6,816 |
+| Receipts a second in a backlog's lowest 5 s | 201; 442; 319 | none; 467; 360 |
+| Answered within twice strict order and 5 s | 52%; 92%; 94% | none; 92%; 62% |
+| Hellos | 105,298; 55,591; 53,149 | none; 6,320; 12,249 |
+| Masks fetched through helpers | 12,146; 10,500; 10,793 | none; 3,381; 4,475 |
+| Slots that were not fresh | 3,698; 8,743; 9,061 | none; 11,620; 10,927 |
+| Warmed CPU a ballot: authorities, ms | 12.7; 12.8; 13.0 | none; 13.3; 11.4 |
+| The same: replicas | 7.6; 8.8; 9.1 | none; 9.0; 8.0 |
+| Notes on generators that were short of something | 9; 5; 5 | none; 4; 7 |
+
+**The gain of the runs above did not show.** The host took 175 to 1,444 CPU seconds here, and 1 to 91 there. The new build's worst 5 s are ten times as long as aa08694a's median or more, while 0.6.0's changed little.
+Either a machine this short of CPU loses the gain, or the code has lost it since aa08694a. These runs cannot tell which. A run on a quiet host would.
+
 ### A burst on three cores
 
 This is `rig-3x` on commit 8b9550aa, on the same kind of processor. The close was moved from 180 s to 100 s, to shorten the runs. The arrivals, which end at 85 s, were unchanged. Every promise held in each run, and no generator was short of anything.

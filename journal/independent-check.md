@@ -774,6 +774,7 @@ The three runs with no verdict were killed at 214 s, after everyone in the crowd
 
 **The failure did not recur on quiet cores, but the new build is slower in every run ([B2740](bugs/B2740.md)).** It leads for 40 s, and then falls to about a third of its rate for 20 s.
 Compiling does not explain the gap, since it takes 26 to 29% of the authorities' CPU in both builds. The generator holds twice the files, and runs out of them only in the new build.
+By reading, `Dialer` gives that error when a crowd reaches its own limit on sockets, which would explain the equal peaks.
 Whether that causes the fall is not shown, since no run had a higher limit. Nor is it shown why the failed run, on a shared machine, was slower still.
 
 ## Not covered

@@ -719,3 +719,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2700](B2700.md) | Hosts erase the only keys that can count receipted ballots | fixed |
 | [B2701](B2701.md) | An authority that missed the set-up's last step erases keys that a count may need | fixed |
 | [B2702](B2702.md) | One host's refusal makes the organiser withdraw a signed vote | fixed |
+| [B2740](B2740.md) | A crowd at starved authorities clears more slowly than on 0.6.0 | open |
