@@ -1,12 +1,14 @@
 package org.quorate.lab.drill;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +46,11 @@ class FarDrillTest {
     // Her first request connects, shakes hands and asks. It is a hello only if servers are quiet.
     String first = report.steps().containsKey("hello") ? "hello" : "open-ahead";
     assertEquals(0, shareWithin(250, report, first));
-    assertEquals(0, shareWithin(100, report, "commit-ahead"));
+    // On a slow machine everyone may have pressed Cast before she commits.
+    List<String> commits =
+        Stream.of("commit-ahead", "commit").filter(report.steps()::containsKey).toList();
+    assertFalse(commits.isEmpty(), report.steps().keySet().toString());
+    commits.forEach(step -> assertEquals(0, shareWithin(100, report, step), step));
     assertEquals(0, shareWithin(70, report, "certify"));
     // A ballot that was posted twice may be ordered in the other batch.
     assertTrue(shareWithin(70, report, "order") < 0.5);
