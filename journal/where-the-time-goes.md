@@ -161,3 +161,8 @@ Two generators of 40 fell behind from 140 s on, and their voters are 5% of all. 
 - We expected B's counters to skip most proofs, and they took 949 µs a ballot. [Six own replicas were seldom quick](four-organisations-vouch.md) on a busy board.
 - We blamed C on the lean voters, and D showed the same with real ones.
 - We expected F to show the servers again. Making vouching hold on a busy board had put all verifying on six machines, so one failed site cost a p99 of 15 s.
+
+## The ramp
+
+**The question of run J, written before it.** What do the replicas do in the ramp's slow seconds: compile, collect, touch new pages, wait for the disk, or change their mode?
+One machine cannot show it, since there no node gets ZGC and the rate is under 1,200 a second. J plays the first 63 s of `kestrel-sites-fail` on H's replicas and counters, with fewer servers and generators. Every replica is profiled.
