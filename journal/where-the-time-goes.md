@@ -166,3 +166,6 @@ Two generators of 40 fell behind from 140 s on, and their voters are 5% of all. 
 
 **The question of run J, written before it.** What do the replicas do in the ramp's slow seconds: compile, collect, touch new pages, wait for the disk, or change their mode?
 One machine cannot show it, since there no node gets ZGC and the rate is under 1,200 a second. J plays the first 63 s of `kestrel-sites-fail` on H's replicas and counters, with fewer servers and generators. Every replica is profiled.
+
+**The question of runs K, written before them.** J showed ZGC touching new pages. Which is better when calm, with three sites down and through restarts: ZGC on a heap that it touched as it started, or 0.6.0's parallel collector?
+They run in turn on the same machines, at 5,000 a second.
