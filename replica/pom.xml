@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quorate</groupId>
     <artifactId>quorate</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>quorate-replica</artifactId>
   <description>A replica of the board: its workers and its sequencer</description>

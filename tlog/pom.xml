@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quorate</groupId>
     <artifactId>quorate</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>quorate-tlog</artifactId>
   <description>Merkle trees, signed notes, tiles, receipts and fork evidence</description>

@@ -2,7 +2,7 @@ package org.quorate.net;
 
 /** This program's release. Nodes of different releases cannot work together. */
 public final class Release {
-  public static final String NUMBER = "0.6.0";
+  public static final String NUMBER = "0.7.0";
 
   private static final String HEADER = "quorate-release";
 
