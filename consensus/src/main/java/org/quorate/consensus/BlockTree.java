@@ -196,14 +196,6 @@ final class BlockTree {
     return isNotarized(parent) ? new Footing(parent, 0) : new Footing(null, parent.round());
   }
 
-  /** Tells whether no later block can ever be built on this one. */
-  boolean isRuledOut(BlockId block) {
-    Round round = find(block.round());
-    boolean settled =
-        block.round() == committed().round() || (round != null && round.notarization() != null);
-    return block.round() < highestFinalized() || (settled && !isNotarized(block));
-  }
-
   boolean isNotarized(BlockId block) {
     Round round = find(block.round());
     QuorumCertificate notarization = round == null ? null : round.notarization();

@@ -142,11 +142,6 @@ public final class Header {
     return isOwnFile;
   }
 
-  /** Whether Quorate itself wrote this column of one of its own lists. */
-  boolean isOwnColumn(int column) {
-    return isOwnFile() && column <= Math.max(3, row.texts().indexOf("link"));
-  }
-
   public String idHeading() {
     return row.get(id);
   }

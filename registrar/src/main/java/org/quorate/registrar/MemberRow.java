@@ -238,13 +238,6 @@ public record MemberRow(
     return new MemberRow(index, id, name, email, language, new Details(details.headings(), cells));
   }
 
-  /** The same, with those of this code. */
-  MemberRow placedAt(int code, Banding banding) {
-    Map<String, String> cells = banding.cellsOf(banding.bandAt(code));
-    Details place = new Details(List.copyOf(cells.keySet()), List.copyOf(cells.values()));
-    return placedAs(new MemberRow(index, id, name, email, language, place), banding);
-  }
-
   /**
    * What holds of these details while her move waits. A new postal address holds whole, even if her
    * section is a part of it.
