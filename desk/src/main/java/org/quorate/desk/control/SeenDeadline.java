@@ -22,7 +22,7 @@ public final class SeenDeadline {
 
   /** {@code secret} is the registrar's file. */
   public SeenDeadline(Path secret, Manifest manifest) {
-    file = ControlRoom.folderBeside(secret, manifest).resolve("deadline");
+    file = ControlRoom.folderBeside(secret, manifest).resolve("deadline-1");
     planned = manifest.definition().closes();
   }
 
