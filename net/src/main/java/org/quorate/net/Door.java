@@ -253,6 +253,11 @@ public final class Door {
     members.seats.setLatePosts(latePosts);
   }
 
+  /** See {@link WaitingLine#hasFewCallers}. */
+  public synchronized boolean hasFewCallers() {
+    return members.hasFewCallers(millis.getAsLong());
+  }
+
   /** A caller from this source has proved that she is a member. */
   public synchronized void trust(long source) {
     members.trust(source, millis.getAsLong());

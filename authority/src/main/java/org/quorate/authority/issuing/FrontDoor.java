@@ -412,6 +412,10 @@ final class FrontDoor {
     return longestWait(door.state()) >= LINE_AFTER;
   }
 
+  boolean hasFewCallers() {
+    return door.hasFewCallers();
+  }
+
   /** As in {@link ServerLoad}. */
   int lineMs() {
     long forRound = work.ask(() -> opens.longestWait(uptime.getAsLong()));

@@ -61,9 +61,9 @@ public final class Calling {
     Arrays.fill(peers, NEVER);
   }
 
-  /** Another authority's server has just shown this light. */
-  public void hear(int authority, Light light, long now) {
-    peers[authority - 1] = now - (isIdle(light.line(), light.quiet()) ? 0 : light.behind());
+  /** Another authority's server has just shown this light, and said whether it is idle. */
+  public void hear(int authority, Light light, boolean idle, long now) {
+    peers[authority - 1] = now - (isIdle(light.line(), idle) ? 0 : light.behind());
   }
 
   /** Another authority's server is up, and has no light yet. */
@@ -77,7 +77,7 @@ public final class Calling {
   }
 
   /** Moves the call on, by the line that a newcomer would now find. */
-  public void advance(int line, boolean quiet, long now) {
+  public void advance(int line, boolean hasSpareCpu, long now) {
     long others = others(now);
     long step = Math.min(now - movedAt, LONGEST_STEP);
     movedAt = now;
@@ -85,7 +85,7 @@ public final class Calling {
       calling = others == NEVER ? NEVER : Math.min(now, others + LEAD);
       return;
     }
-    boolean idle = isIdle(line, quiet);
+    boolean idle = isIdle(line, hasSpareCpu);
     idleFor = idle ? Math.min(idleFor + step, LONGEST_IDLE) : 0;
     crowd.observe(line, step);
     double speed = Math.pow(2, (LEVEL - line) / OCTAVE + idleFor / IDLE_OCTAVE) / crowd.multiple();
@@ -116,7 +116,7 @@ public final class Calling {
     return sorted[threshold - 1];
   }
 
-  private static boolean isIdle(int line, boolean quiet) {
-    return quiet && line < NO_LINE;
+  private static boolean isIdle(int line, boolean hasSpareCpu) {
+    return hasSpareCpu && line < NO_LINE;
   }
 }

@@ -38,6 +38,9 @@ public final class LightSource {
   /** So many requests may await the next light. Further ones get the latest at once. */
   private static final int MOST_HELD = 256;
 
+  /** A light's answer has this header while the server is idle. Only its peers read it. */
+  private static final String IDLE = "idle";
+
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
   private static final Response NO_LIGHT = Response.text(425, "this server has no light yet");
 
@@ -119,18 +122,20 @@ public final class LightSource {
         askIfDue(j);
       }
     }
-    Light next = next(server.load().get(), uptime.getAsLong());
+    ServerLoad load = server.load().get();
+    Light next = next(load, uptime.getAsLong());
     if (next != null) {
       server.behind().accept(next.behind());
       show(
           next.withCastName(server.hasCastName().getAsBoolean())
-              .signed(self.manifest(), self.secrets()));
+              .signed(self.manifest(), self.secrets()),
+          load.idle());
     }
   }
 
   /** The light to sign now, if one is due. */
   private synchronized @Nullable Light next(ServerLoad load, long now) {
-    calling.advance(load.lineMs(), load.quiet(), now);
+    calling.advance(load.lineMs(), load.idle(), now);
     boolean isDue =
         latest == null || now - signedAt >= RENEWED || !latest.silent().equals(load.silent());
     if (!isDue || !calling.hasBegun()) {
@@ -147,11 +152,12 @@ public final class LightSource {
         load.silent(),
         Math.clamp(load.deadline(), 0, Light.LATEST),
         load.closed(),
-        load.quiet());
+        load.isQuiet());
   }
 
-  private void show(Light light) {
-    Response shown = Response.ok(light.encode()).withHeader("cache-control", "no-store");
+  private void show(Light light, boolean idle) {
+    Response plain = Response.ok(light.encode()).withHeader("cache-control", "no-store");
+    Response shown = idle ? plain.withHeader(IDLE, "1") : plain;
     List<CompletableFuture<Response>> waiting;
     synchronized (this) {
       latest = light;
@@ -189,7 +195,7 @@ public final class LightSource {
         calling.hearStarting(authority, now);
       } else if (reply != null && reply.status() == 200) {
         Light light = Light.decode(self.parameters(), reply.body());
-        calling.hear(authority, light, now);
+        calling.hear(authority, light, reply.headers().containsKey(IDLE), now);
         others.hear(authority, light, now);
       } else {
         failures[authority]++;

@@ -145,7 +145,7 @@ final class CalledCrowd {
       if (reached && peer.reached && peer.light == null) {
         calling.hearStarting(peer.authority, now);
       } else if (reached && peer.reached && peer.light != null) {
-        calling.hear(peer.authority, peer.light, now);
+        calling.hear(peer.authority, peer.light, peer.light.quiet(), now);
       }
     }
   }

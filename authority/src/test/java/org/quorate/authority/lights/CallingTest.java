@@ -99,10 +99,10 @@ final class CallingTest {
 
   @Test
   void itBeginsWhereTheOthersAreOnceItHasHeardThree() {
-    List.of(2, 3).forEach(j -> calling.hear(j, light(j, 0, 9_000, 60_000), now));
+    List.of(2, 3).forEach(j -> calling.hear(j, light(j, 0, 9_000, 60_000), false, now));
     calling.advance(0, true, now);
     assertFalse(calling.hasBegun());
-    calling.hear(4, light(4, 0, 9_000, 60_000), now);
+    calling.hear(4, light(4, 0, 9_000, 60_000), false, now);
     calling.advance(0, true, now);
     assertEquals(58_000, calling.behind());
   }
@@ -112,7 +112,8 @@ final class CallingTest {
   void oneThatWasAwayAndHasNoLineCallsAsFarAsTheOthersAtOnce() {
     pass(5_000, 0);
     now += 25_000;
-    IntStream.rangeClosed(2, 5).forEach(j -> calling.hear(j, light(j, now, 5_000, 3_000), now));
+    IntStream.rangeClosed(2, 5)
+        .forEach(j -> calling.hear(j, light(j, now, 5_000, 3_000), false, now));
     calling.advance(0, false, now);
     assertEquals(3_000, calling.behind());
   }
@@ -124,7 +125,10 @@ final class CallingTest {
           .forEach(
               j ->
                   calling.hear(
-                      j, light(j, now, j > 4 ? 30_000 : 0, j > 4 ? Light.LONGEST : 0), now));
+                      j,
+                      light(j, now, j > 4 ? 30_000 : 0, j > 4 ? Light.LONGEST : 0),
+                      j <= 4,
+                      now));
       calling.advance(0, true, now);
       assertEquals(0, calling.behind());
     }
@@ -142,7 +146,8 @@ final class CallingTest {
   private void pass(int time, int line) {
     for (long end = now + time; now < end; now += 500) {
       int behind = calling.hasBegun() ? calling.behind() : 0;
-      IntStream.rangeClosed(2, 7).forEach(j -> calling.hear(j, light(j, now, line, behind), now));
+      IntStream.rangeClosed(2, 7)
+          .forEach(j -> calling.hear(j, light(j, now, line, behind), line == 0, now));
       calling.advance(line, line == 0, now);
     }
   }
@@ -153,6 +158,6 @@ final class CallingTest {
   }
 
   private static Light light(int authority, long time, int line, int behind) {
-    return new Light(authority, 1, time, line, behind, 0, List.of(), 0, false, line == 0);
+    return new Light(authority, 1, time, line, behind, 0, List.of(), 0, false, false);
   }
 }

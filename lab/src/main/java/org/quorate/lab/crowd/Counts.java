@@ -8,6 +8,7 @@ final class Counts {
   enum Count {
     CONNECTIONS,
     HANDSHAKES,
+    HELLOS,
     /** Hellos that a member gave up after they were sent, which closes their connections. */
     LEFT_HELLOS,
     SHED,

@@ -37,6 +37,10 @@ final class PortLine {
     return mayAccept() ? line.waitMs(crowd.now()) : WaitingLine.LONGEST;
   }
 
+  boolean hasFewCallers() {
+    return line.hasFewCallers(crowd.now());
+  }
+
   long longestWait() {
     return line.longestWait(crowd.now());
   }

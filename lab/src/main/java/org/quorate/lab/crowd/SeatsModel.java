@@ -23,7 +23,7 @@ final class SeatsModel {
   private static final int LINE_AFTER = 250;
   private static final int IN_HAND = 1_000;
   private static final int RENEWED = 500;
-  private static final double QUIET = 1 / 3.0;
+  private static final double IDLE = 1 / 3.0;
 
   /** Its latest, if it has one. */
   @Nullable Light light;
@@ -43,6 +43,9 @@ final class SeatsModel {
   private double usedBefore;
   private double idle;
   private boolean isBusy;
+
+  /** What it told its peers with its latest light. */
+  private boolean saidIdle = true;
 
   SeatsModel(Crowd crowd, Server server) {
     this.crowd = crowd;
@@ -191,11 +194,12 @@ final class SeatsModel {
   /** It is answering that server's frame. This gives what runs there when the answer arrives. */
   Runnable tell(SeatsModel other) {
     Light shown = light;
+    boolean isIdle = saidIdle;
     Calling theirs = other.calling;
     int self = server.self.number();
     return shown == null
         ? () -> theirs.hearStarting(self, crowd.now())
-        : () -> theirs.hear(self, shown, crowd.now());
+        : () -> theirs.hear(self, shown, isIdle, crowd.now());
   }
 
   void tick() {
@@ -215,14 +219,17 @@ final class SeatsModel {
       return;
     }
     Processor machine = server.machine;
-    isBusy = machine.used - usedBefore >= QUIET * machine.cores * machine.pace() * (now - signedAt);
+    isBusy = machine.used - usedBefore >= IDLE * machine.cores * machine.pace() * (now - signedAt);
     usedBefore = machine.used;
     signedAt = now;
     keptAtHome += calling.hasBegun() && calling.behind() > 0 ? 1 : 0;
+    saidIdle = server.lie() != AuthorityLie.NONE || (wait == 0 && !isBusy);
     if (server.lie() != AuthorityLie.NONE) {
       light = rosy();
     } else if (calling.hasBegun()) {
-      light = light(wait, calling.behind(), posts.boardMs(now), silent, wait == 0 && !isBusy);
+      light =
+          light(
+              wait, calling.behind(), posts.boardMs(now), silent, saidIdle && line.hasFewCallers());
     }
   }
 

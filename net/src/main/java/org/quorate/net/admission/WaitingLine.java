@@ -33,6 +33,14 @@ public final class WaitingLine<T> {
 
   private static final int LONGEST_PACE = 8_000;
 
+  /**
+   * Up to so many callers a second are few. A member who greets on arrival calls twice, so a server
+   * with 20,000 files can then keep every reader's connection for five minutes.
+   */
+  static final int FEW_PER_SECOND = 30;
+
+  private static final int FEW_OVER = 8_000;
+
   /** One caller's place, and afterwards her loan of a seat. */
   public static final class Waiter<T> {
     public final T who;
@@ -53,6 +61,7 @@ public final class WaitingLine<T> {
   private final SequencedSet<Waiter<T>> all = new LinkedHashSet<>();
   private final SequencedSet<Waiter<T>> hurried = new LinkedHashSet<>();
   private final RecentCount pace = new RecentCount();
+  private final RecentCount callers = new RecentCount();
   private int places;
   private long joined;
   private long given;
@@ -74,6 +83,7 @@ public final class WaitingLine<T> {
   public Waiter<T> join(T who, long source, boolean hasCast, long now) {
     Waiter<T> waiter = new Waiter<>(who, source, joined++, now);
     formedAt = trustedSize() == 0 ? now : formedAt;
+    callers.add(now);
     all.add(waiter);
     sources.add(waiter, now);
     if (hasCast) {
@@ -194,6 +204,11 @@ public final class WaitingLine<T> {
   /** How many seats it has lent in all. */
   public long given() {
     return given;
+  }
+
+  /** Whether few have lately joined it, however many cores and seats there are. */
+  public boolean hasFewCallers(long now) {
+    return callers.perMilli(FEW_OVER, now) * 1_000 <= FEW_PER_SECOND;
   }
 
   /** What a member who joined now would wait, up to {@link #LONGEST}. */

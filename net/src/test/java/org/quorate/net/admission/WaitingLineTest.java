@@ -55,6 +55,23 @@ class WaitingLineTest {
   }
 
   @Test
+  void callersAreFewOnlyUpToOneRateHoweverManySeatsAreFree() {
+    var line = new WaitingLine<Integer>(new Seats(64, 1_000), 100);
+    int member = 0;
+    for (; now < 20_000; now += 1_200 / WaitingLine.FEW_PER_SECOND) {
+      fromHome(line, member++, false);
+      seat(line);
+      assertTrue(line.hasFewCallers(now), "at " + now);
+    }
+    for (; now < 30_000; now += 800 / WaitingLine.FEW_PER_SECOND) {
+      fromHome(line, member++, false);
+      seat(line);
+    }
+    assertFalse(line.hasFewCallers(now));
+    assertTrue(line.hasFewCallers(now + 4_000));
+  }
+
+  @Test
   void membersGoInTheOrderOfTheirComingAndOneWhoLeftGetsNoSeat() {
     var line = line(2, 100);
     var waiters = IntStream.range(0, 6).mapToObj(i -> fromHome(line, i, false)).toList();

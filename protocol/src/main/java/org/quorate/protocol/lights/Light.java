@@ -24,7 +24,7 @@ import org.quorate.protocol.encoding.Sizes;
  * @param board how long receipts lately took
  * @param silent the authorities that it would not wait for, in ascending order
  * @param deadline the latest deadline of which it has the proof
- * @param quiet whether it is under a third busy
+ * @param quiet whether it is idle and has few callers, so that readers may say hello
  * @param castName whether its public certificate covers the name for members who have pressed Cast
  */
 public record Light(
