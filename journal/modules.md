@@ -134,3 +134,40 @@ They became nine modules in one mechanical change. [Architecture](../docs/archit
 | Two classes may share a name | The old rule pushed authors to metaphors, where a package would do |
 
 The price is about 450 declarations that became public. What the compiler could not see broke: a list of packages in the simulator's class loader, the page's test programs, and a module whose resources were not packed.
+
+## The size of 0.7.0
+
+Release 0.7.0 replaced two designs, the front door and the register's backup, and dropped the old ballots' casting. The aim was that the product's own code would end smaller than 0.6.0's, without the new features. **It did not: it is 7% larger.**
+
+| | 0.6.0: lines | code | 0.7.0: lines | code |
+|---|---|---|---|---|
+| Java, without the new features | 128,677 | 88,104 | 139,500 | 95,241 |
+| TypeScript, without them | 15,856 | 11,962 | 16,264 | 12,215 |
+| **Both** | **144,533** | **100,066** | **155,764** | **107,456** |
+| Standing service | | | 6,361 | 4,549 |
+| Desk for many votes | | | 1,490 | 1,047 |
+| Control room | | | 2,420 | 1,663 |
+| Report | | | 619 | 420 |
+| The lab, which is no part of the product | 20,796 | 14,766 | 27,322 | 19,333 |
+
+The commits are 250c66c7 and 5f208ae3.
+
+*Code* leaves out blank lines, comments, imports and package lines. The product is `*/src/main/*.java` outside `lab`, and `web/*/src/*.ts`. Tests, fixtures, templates and bundles are left out.
+
+```sh
+git grep -c '' COMMIT -- '*/src/main/*.java' 'web/*/src/*.ts'                                   # lines
+git grep -cvE '^\s*($|//|/?\*|import |package )' COMMIT -- '*/src/main/*.java' 'web/*/src/*.ts'   # code
+```
+
+A new feature is counted by whole files. Its lines in shared files count with the rest, so that row is somewhat too high.
+
+| feature | files |
+|---|---|
+| Standing service | `host`, `election.standing`, the commands `host` and `election ask`, `HostCalls`, `HostLink`, `HostedSetUp`, `HostedParties`, `SharedPort` |
+| Desk for many votes | `DeskRunCommand`, `StandingDesk`, `OpenVotes`, `VoteListPages`, `OrganisationsPage`, `SitePort`, the desk's `SiteLights`, `DeskFolder`, `NextVote`, `RunOff`, `UsualOrganisations`, `VoteSummary` |
+| Control room | `desk.control`, `ControlPages`, `ElectionWatch`, `BrowserCheck`, `BrowserReach`, `LineForecast`, `Margin`, `Outlook`, `StatusMetrics`, `ExtensionRequest`, `OfficeNote`, `OfficeSigner`, the page's announcement |
+| Report | `results.scrutiny`, `ReportCommand`, `VoterList` |
+
+Only `consensus` and `tlog` did not grow. The most code came in what was `organiser` (1,927 lines), `replica` (930), `net` (887), `group` (810) and what was `client` (804).
+The guess was wrong because each new design does more than the one that it replaced: lights and a guard against floods, and a replicated journal. The old formats' readers stay too.
+A search for names that occur only once in the product found four dead methods, of 25 lines. The duplicate finder's longest pairs are declarations, unrolled arithmetic and tests' set-ups.

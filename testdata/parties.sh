@@ -131,8 +131,8 @@ pack() {
   rm -rf "$work"
 }
 
-# unpack FOLDER PORT...   Enters the election, with this checkout's code.
-unpack() {
+# enter FOLDER PORT...   Enters the archive's files, with this checkout's code.
+enter() {
   quorate=$here/../../quorate
   "$quorate" --version
   export QUORATE_NO_BUILD=1
@@ -146,8 +146,11 @@ unpack() {
     fi
   done
   mkdir -p "$1" && cd "$1" && tar -xzf "$here/election.tar.gz"
+}
 
-  # The registrar's secret still gives the codes that were sent.
+# unpack FOLDER PORT...   The same, and the registrar's secret still gives the codes that were sent.
+unpack() {
+  enter "$@"
   "$quorate" roll issue registrar/members.csv --election election --secret registrar/unissued.secret \
     --site https://vote.example.org/ --out registrar/again.csv
   grep -qF "$(<members/12/code)" registrar/again.csv
@@ -156,7 +159,7 @@ unpack() {
 # An upgrade finds each folder where it was. A stamp states its own birth time, which unpacking changed.
 restamp() {
   local stamp born text
-  for stamp in replica-*/data/sequencer/stamp; do
+  for stamp in $(find . -path '*/sequencer/stamp' -o -path '*/journals/*.stamp'); do
     born=$(stat -c %.3W "$stamp" | tr -d .)
     text=$(sed -E "s/[0-9]{13}/$born/g" "$stamp")
     echo "$text" >"$stamp"
