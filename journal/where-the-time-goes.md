@@ -53,7 +53,7 @@ The 1.6 ms is an estimate: 0.9 for [the arithmetic's floors](arithmetic-near-its
 **Why the last were last.** The last counter was of a site that had been cut off. All counters were late, since they now [work on idle cores](counters-on-idle-cores.md), and there were few.
 With three down, the slowest members stood in the line of a full server, and then waited for a full board. The hosts took 9 to 46% of the twelve surviving servers' cores, and 36% of one of the seven replicas'.
 
-Two things are not explained. In second 217 only 26 receipts came, and no node logged anything. In seconds 48 to 60 of the ramp the p99 was 2 to 3 s, at the board.
+One thing is not explained: in second 217 only 26 receipts came, and no node logged anything. In seconds 48 to 60 of the ramp the p99 was 2 to 3 s, at the board. Five of its replicas had [the ZGC that slowed H](#the-ramp), which is the likely cause.
 
 | the same workload, on other machines each time | 0.6.0 | E | F | G |
 |---|---|---|---|---|
@@ -85,7 +85,7 @@ Runs H and I had 221 older cores with AVX-512. [Performance](../docs/performance
 
 **In H the servers kept up, and every promise held.** With three sites down they gave 8,830 receipts a second for 8,938 casts. The busiest server's machine was 79% busy, and the busiest replica's 69%. The calm wait was 388 / 790 ms.
 
-**Its worst 5 s had no fault.** They were in the ramp, at about 3,000 ballots a second, and the time went at the board: even the median was 851 ms. G had such seconds, and so had run I, with a p99 of 3.2 s from 25 to 30 s. No replica logged anything then, and the cause is not known.
+**Its worst 5 s had no fault.** They were in the ramp, at about 3,000 ballots a second, and the time went at the board: even the median was 851 ms. G had such seconds, and so had run I, with a p99 of 3.2 s from 25 to 30 s. No replica logged anything then. [A later run](#the-ramp) found the cause.
 The next worst were those in which three sites fail, with 1.6 s. In the sample the p99 also reached 1.1 s twice in calm seconds. Three generators were behind for about a minute each, and their voters were 5,566 of the 20,333 in the run's slowest 1%. Their hosts took up to 68% of their cores.
 
 **Handshakes rose to 1.72 for a visit,** from G's 1.27, since members said 1.76 million hellos and not 350,000. A member says hello on arrival if the lights are [quiet](../docs/spec/lights.md), which is under a third of a server's cores.
@@ -99,11 +99,41 @@ The 25's worst 5 s began at 167 s. Sites were then killed in turn, 8 s apart, wh
 
 **What stands in the way at this size,** in the order that we would take it:
 
-1. **The board's slow seconds in the ramp.** They set H's worst 5 s, with CPU to spare over that minute. The next step is a profile of the replicas in those seconds.
+1. **The board's slow seconds in the ramp.** They set H's worst 5 s, with CPU to spare over that minute. They have since been [cured](#the-ramp).
 2. **Servers that restart in turn.** They set run I's worst 5 s. We did not measure how much of that is cold code.
 3. **The seconds in which three sites fail.** The slowest then wait at home, in a line and at the board in about equal parts.
 4. **Hellos at the peak,** about four for each five visits.
 5. **Generators that never catch up,** as in E. Run I must run again with more of them before it can give a verdict.
+
+## The ramp
+
+**The slow seconds were ZGC touching new pages** ([B2810](bugs/B2810.md)). The questions of J and K were written before their runs.
+
+| run | question | workload | commit | EPYC family | answer |
+|---|---|---|---|---|---|
+| J | What do the replicas do in the ramp's slow seconds: compile, collect, touch new pages, wait for the disk, or change their mode? | The first 63 s of `kestrel-sites-fail` | bac550b7 | 25 | They touch new pages |
+| K | Which serves better: ZGC on a heap that it has touched, or 0.6.0's parallel collector? | 5,000 a second, with three sites cut off and two killed | dd3de284 | 26 | [ZGC, by a little](collectors.md#touching-the-heap) |
+
+J had H's replicas and counters, 14 servers of five cores and 17 generators of four. Every replica ran async-profiler, and every machine noted its kernel's counters twice a second.
+
+| seconds of J | 26 to 28 | 30 to 32 | 36 to 38 | 40 to 42 | 46 to 48 | 52 to 54 | 54 to 56 | 58 to 60 |
+|---|---|---|---|---|---|---|---|---|
+| Replicas whose heap grew by over 40 MB a second | 1 | 3 | 6 | 5 | 3 | 3 | 4 | 3 |
+| The median wait in each second, ms | 379, 388 | 392, 424 | 537, 604 | 547, 527 | 419, 396 | 417, 625 | 1,130, 735 | 426, 424 |
+
+The board was slow while more than three replicas grow, since a quorum of seven then needs one of them. They grow together, because they get the same work and their heaps reach the warm-up's high mark at about the same time.
+Two growing replicas spent 53% and 50% of their CPU in page faults, spread over every thread that allocates: verifying, the links, the sequencer and storage. One took as much CPU at 2,400 ballots a second as it later did at 5,000. Servers had grown earlier in the ramp.
+
+**Wrong guesses.** We had suspected the compiler, the switch to vouching and the disk. The compiler took 2 to 3% of those two replicas then, and disks were at most a third busy. Looking only at collectors' pauses had hidden it, since there were none.
+
+**What is left is the seconds in which three sites fail.** In K with ZGC, these are the sampled members who then waited over a second. We changed neither rule.
+
+| who | her wait, ms | where it goes |
+|---|---|---|
+| Her sealer held her post when it was cut off | 1,035 to 1,342 | She waits for its next ack, greets three others on new connections, and posts again. Ten of about 1,250 sampled in 5 s, so these alone nearly fill the hundredth |
+| She cast within 3 s after the cut. Most of these were not sealed yet | 1,016 to 1,616 | We take it that her session had begun at a lost site, where she allows `LIGHTS_LAG` before Cast. She then connects and seals again while she waits. About twenty were sampled |
+
+K's calm p99 of a second was 418 to 503 ms from 40 to 60 s, at 5,000 a second on newer cores. That is over the target of 400.
 
 ## The earlier table
 
@@ -161,11 +191,3 @@ Two generators of 40 fell behind from 140 s on, and their voters are 5% of all. 
 - We expected B's counters to skip most proofs, and they took 949 µs a ballot. [Six own replicas were seldom quick](four-organisations-vouch.md) on a busy board.
 - We blamed C on the lean voters, and D showed the same with real ones.
 - We expected F to show the servers again. Making vouching hold on a busy board had put all verifying on six machines, so one failed site cost a p99 of 15 s.
-
-## The ramp
-
-**The question of run J, written before it.** What do the replicas do in the ramp's slow seconds: compile, collect, touch new pages, wait for the disk, or change their mode?
-One machine cannot show it, since there no node gets ZGC and the rate is under 1,200 a second. J plays the first 63 s of `kestrel-sites-fail` on H's replicas and counters, with fewer servers and generators. Every replica is profiled.
-
-**The question of runs K, written before them.** J showed ZGC touching new pages. Which is better when calm, with three sites down and through restarts: ZGC on a heap that it touched as it started, or 0.6.0's parallel collector?
-They run in turn on the same machines, at 5,000 a second.

@@ -82,12 +82,13 @@ choose_jvm_options() {
       # The other half of the memory is for the page cache and for network buffers.
       mib=$(($(machine_mib) / 2 / nodes))
       mib=$((mib < 384 ? 384 : mib > 8192 ? 8192 : mib))
-      if [[ $1 == node ]] && ((nodes == 1 && cores > 2 && mib >= 2048)) &&
+      if [[ $1 == node && ${QUORATE_NODES:-} == 1 ]] && ((cores > 2 && mib >= 2048)) &&
         ! [[ ${JAVA_OPTS:-} =~ $OWN_COLLECTOR|$OWN_HEAP ]]; then
-        # It pauses for under a millisecond. It needs a core to run beside the node, and a busy node
-        # then fills its whole heap. Its first heap is small, since it clears that before it starts.
-        # See journal/collectors.md.
-        collector=(-XX:+UseZGC) heap=("-Xmx${mib}m" -Xms128m)
+        # It pauses for under a millisecond, and needs a core to run beside the node. Its pages are
+        # small, so a node that grows into new ones runs at half speed. It therefore keeps to a heap
+        # that it touched as it started, unless live objects need more. See journal/collectors.md.
+        collector=(-XX:+UseZGC)
+        heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-XX:SoftMaxHeapSize=$((mib / 2))m" -XX:+AlwaysPreTouch)
       else
         choose_plain_collector "$1"
       fi

@@ -101,7 +101,6 @@ class QuickStartTest {
   @Test
   void anotherJdkJarOrHeapGetsItsOwnArchive() throws Exception {
     Path first = archiveOf(start(DRILL)).orElseThrow();
-    environment.put("QUORATE_NODES", "2"); // A node that is alone may get ZGC, with another layout.
     environment.put("JAVA_OPTS", "-Dunrelated=1");
     assertEquals(first, archiveOf(start(NODE)).orElseThrow());
 
@@ -150,16 +149,28 @@ class QuickStartTest {
         .sum();
   }
 
+  /** B2810. */
+  @Test
+  void zgcWorksOnlyInPagesThatTheNodeTouchedAsItStarted() throws Exception {
+    Files.createFile(release.resolve("lib/cache"));
+    assertFalse(options(NODE).contains("-XX:+UseZGC"), "others may need the memory");
+    environment.put("QUORATE_NODES", "1");
+    List<String> alone = options(NODE);
+    long heap = heapMib(alone);
+    boolean hasRoom = heap >= 2048 && Runtime.getRuntime().availableProcessors() > 2;
+    assertEquals(hasRoom, alone.contains("-XX:+UseZGC"));
+    assertEquals(hasRoom, alone.contains("-XX:SoftMaxHeapSize=" + heap / 2 + "m"));
+    assertTrue(
+        alone.containsAll(List.of("-Xms" + heap / 2 + "m", "-XX:+AlwaysPreTouch")), "" + alone);
+    environment.put("JAVA_OPTS", "-Xmx1g");
+    assertFalse(options(NODE).contains("-XX:+UseZGC"), "its heap may be too small");
+  }
+
   @Test
   void aNodeGetsItsShareOfTheMachineUnlessItsOperatorChooses() throws Exception {
     Files.createFile(release.resolve("lib/cache"));
     long alone = heapMib(options(NODE));
     assertTrue(alone >= 384 && alone <= 8192, alone + " MiB");
-    boolean hasRoom = alone >= 2048 && Runtime.getRuntime().availableProcessors() > 2;
-    assertEquals(hasRoom, options(NODE).contains("-XX:+UseZGC"));
-    environment.put("JAVA_OPTS", "-Xmx1g");
-    assertFalse(options(NODE).contains("-XX:+UseZGC"), "its heap may be too small");
-    environment.remove("JAVA_OPTS");
     environment.put("QUORATE_NODES", "9000");
     assertTrue(
         options(NODE)
