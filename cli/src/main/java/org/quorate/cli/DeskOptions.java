@@ -100,6 +100,8 @@ final class DeskOptions {
           "Where staff connect. Any but this machine's own needs --certificate. Default: 127.0.0.1:8100.")
   private String listen = "127.0.0.1:8100";
 
+  // Lets staff work through a proxy that ends TLS. Off, since the desk takes forms only from an
+  // address that it knows to be its own. Give it behind such a proxy. See journal/bugs/B2046.md.
   @Option(
       names = "--staff-url",
       paramLabel = "URL",

@@ -27,6 +27,9 @@ final class ServerOptions {
       description = "Cores to use. Default: all of them.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  // Lets the door tell a flood from members behind a proxy. That gain was not measured. Off, since
+  // whoever connects from that address can claim any other. Give it when a proxy in front sends the
+  // header. See journal/front-door.md.
   @Option(
       names = "--proxy-from",
       paramLabel = "ADDRESS[/BITS]",

@@ -50,6 +50,8 @@ final class SiteCommand implements Callable<Integer> {
       description = "A new folder. With --lights, any that the site serves.")
   Path out;
 
+  // With lights, a crowd waits at home and in order. Off, since it needs a process that keeps
+  // running beside the site. Run it when a crowd is expected. See journal/lights.md.
   @Option(
       names = "--lights",
       description =

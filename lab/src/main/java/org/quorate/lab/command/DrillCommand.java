@@ -232,6 +232,8 @@ final class DrillCommand implements Callable<Integer> {
               names = "--warm-up",
               description = "First play a throwaway election on the same JVMs.")
           boolean warmUp,
+      // Loads the board with no machines for servers or real voters. Off, since it says nothing of
+      // a member's wait. Give it to size a board. See journal/thousand-machines-again.md.
       @Option(
               names = "--board-only",
               description = "Post ready-made ballots to the board, and leave the servers idle.")
