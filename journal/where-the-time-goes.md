@@ -107,12 +107,13 @@ The 25's worst 5 s began at 167 s. Sites were then killed in turn, 8 s apart, wh
 
 ## The ramp
 
-**The slow seconds were ZGC touching new pages** ([B2810](bugs/B2810.md)). The questions of J and K were written before their runs.
+**The slow seconds were ZGC touching new pages** ([B2810](bugs/B2810.md)). The questions of J, K and L were written before their runs.
 
 | run | question | workload | commit | EPYC family | answer |
 |---|---|---|---|---|---|
 | J | What do the replicas do in the ramp's slow seconds: compile, collect, touch new pages, wait for the disk, or change their mode? | The first 63 s of `kestrel-sites-fail` | bac550b7 | 25 | They touch new pages |
 | K | Which serves better: ZGC on a heap that it has touched, or 0.6.0's parallel collector? | 5,000 a second, with three sites cut off and two killed | dd3de284 | 26 | [ZGC, by a little](collectors.md#touching-the-heap) |
+| L | With the launcher's new options, are J's slow seconds gone? | As J | a0e6e80a | | |
 
 J had H's replicas and counters, 14 servers of five cores and 17 generators of four. Every replica ran async-profiler, and every machine noted its kernel's counters twice a second.
 
