@@ -152,7 +152,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [measured-health](measured-health.md) | Typed faults, and a probe that measures whether members can vote |
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
 | [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
-| [collectors](collectors.md) | Why a node that has its machine gets ZGC |
+| [collectors](collectors.md) | Why a node that has its machine gets ZGC, on a heap that it has touched |
 | [package-and-proxies](package-and-proxies.md) | The Debian package, proxies and private metrics |
 | [operators-leads](operators-leads.md) | How testers' leads on the close and the operators' commands ended |
 

@@ -63,3 +63,11 @@ The parallel collector also promoted about 10 MB at each collection of a server,
 | Touch all 8 GiB | It doubles the start's cost |
 | Huge pages for shared memory | It is a setting of the whole system, and off by default. Not measured |
 | Keep ZGC with a small first heap where `QUORATE_NODES` is not set | That is the fault. Such a node gets the parallel collector, as in 0.6.0 |
+
+## A full collection for compiled code
+
+In each of runs K, 17 of 18 generators paused once for about 170 to 650 ms, beside their usual 20 to 90. Most did so in the seconds after a site was killed, and in run L near the close. Such a pause counts as members' wait.
+One machine showed the cause, with `drill load` at up to 300 a second: `Pause Full (CodeCache GC Threshold)`, of 272 ms. The JVM collects to free compiled code once that has grown by 15% of its cache, or 36 MB.
+New code is compiled when something new happens, so the pause comes at the worst time. The fleet's generators kept no such log, so there the cause is inferred.
+
+The parallel and serial collectors now get `-XX:SweeperThreshold=100`, which leaves only the collection for a cache that is nine tenths full. The same drill then had 39 MB of code and no full collection, in one run. No fleet has run this. No node of K had yet reached the threshold, but one that runs for days would.

@@ -113,7 +113,7 @@ The 25's worst 5 s began at 167 s. Sites were then killed in turn, 8 s apart, wh
 |---|---|---|---|---|---|
 | J | What do the replicas do in the ramp's slow seconds: compile, collect, touch new pages, wait for the disk, or change their mode? | The first 63 s of `kestrel-sites-fail` | bac550b7 | 25 | They touch new pages |
 | K | Which serves better: ZGC on a heap that it has touched, or 0.6.0's parallel collector? | 5,000 a second, with three sites cut off and two killed | dd3de284 | 26 | [ZGC, by a little](collectors.md#touching-the-heap) |
-| L | With the launcher's new options, are J's slow seconds gone? | As J | a0e6e80a | | |
+| L | With the launcher's new options, are J's slow seconds gone? | As J | a0e6e80a | 26 | Yes, though on newer cores |
 
 J had H's replicas and counters, 14 servers of five cores and 17 generators of four. Every replica ran async-profiler, and every machine noted its kernel's counters twice a second.
 
@@ -126,6 +126,16 @@ The board was slow while more than three replicas grow, since a quorum of seven 
 Two growing replicas spent 53% and 50% of their CPU in page faults, spread over every thread that allocates: verifying, the links, the sequencer and storage. One took as much CPU at 2,400 ballots a second as it later did at 5,000. Servers had grown earlier in the ramp.
 
 **Wrong guesses.** We had suspected the compiler, the switch to vouching and the disk. The compiler took 2 to 3% of those two replicas then, and disks were at most a third busy. Looking only at collectors' pauses had hidden it, since there were none.
+
+| one run each, and every promise held | J | L |
+|---|---|---|
+| Replicas whose heap grew, from 20 s on | 10 | 0 |
+| The highest median of a second, from 26 s on, ms | 1,130 | 378 |
+| Healthy wait, p50 / p99 | 456 / 1,499 | 362 / 500 |
+| p99 of the worst 5 s | 2,128 | 761 |
+
+**Only the first row is the fix's alone.** L got newer processors, its members said a tenth of the hellos, and its generators touched their heaps as they started. Hosts took up to 58% of a replica's cores in L, and 46% in J.
+L's worst 5 s were one generator's pause of 899 ms. Most generators [paused once](collectors.md#a-full-collection-for-compiled-code) for over 170 ms in K and L.
 
 **What is left is the seconds in which three sites fail.** In K with ZGC, these are the sampled members who then waited over a second. We changed neither rule.
 

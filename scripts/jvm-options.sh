@@ -42,6 +42,9 @@ choose_plain_collector() {
   ((cores > 2)) && collector=(-XX:+UseParallelGC) || collector=(-XX:+UseSerialGC)
   # What survives once is a connection, a session or an index, and would only be copied again and again.
   collector+=(-XX:InitialTenuringThreshold=1 -XX:MaxTenuringThreshold=1)
+  # Otherwise compiled code sets off a full collection as it grows, which it does when a site fails.
+  # Now only a code cache that is nearly full does. See journal/collectors.md.
+  collector+=(-XX:SweeperThreshold=100)
   local young=$((cores > 4 ? 768 : 192 * cores))
   [[ $1 == node ]] || young=768
   heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
