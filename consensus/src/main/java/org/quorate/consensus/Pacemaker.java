@@ -12,6 +12,9 @@ import org.quorate.consensus.Vote.Kind;
  *
  * <p>A leader gets only a short <em>patience</em> to send a block that can be voted for. The full
  * time-out is for the votes on such a block, which are not the leader's doing.
+ *
+ * <p>Every wait that can end a round grows for as long as it proves too short and nothing is
+ * committed. One that did not would stop the board on any link that is slower than that wait.
  */
 final class Pacemaker {
   private static final int LEAST_SAMPLES = 9;
@@ -131,6 +134,15 @@ final class Pacemaker {
         peer, Math.min(timeout(), MAX_SILENCE_FACTOR * timing.timeoutMs()) + syncs);
   }
 
+  /**
+   * Returns the time from which a round no longer waits for a peer. A live one is silent too while
+   * its block fills its link, so it gets twice the longest silence that it has come back from since
+   * the last commit. Each mistake thus doubles the wait, and a dead peer never lengthens it.
+   */
+  private long goneAt(int peer) {
+    return Math.max(silentAt(peer), peers.silentAt(peer, 2 * peers.longestSilence(peer)));
+  }
+
   /** Starts the round's clock when there is work, and clears it when there is none. */
   void setWorking(boolean working, long now) {
     workSince = working ? Math.min(workSince, now) : Timing.NEVER;
@@ -192,7 +204,7 @@ final class Pacemaker {
       }
       // While a quorum is heard, the full wait is kept for the turn of one of them.
       boolean awaited = isWorking() && round.chosen == null && leader != self;
-      return awaited && hearsQuorum(now) ? Math.min(full, silentAt(leader)) : full;
+      return awaited && hearsQuorum(now) ? Math.min(full, goneAt(leader)) : full;
     }
     if (cannotBeFinalized || round.refused || cannotReachQuorum(round, now)) {
       return now;
@@ -208,7 +220,7 @@ final class Pacemaker {
     if (isWorking() && hasLeft(leader, round)) {
       return now;
     }
-    return isWorking() ? Math.min(leaderOwesSince() + patience(), silentAt(leader)) : full;
+    return isWorking() ? Math.min(leaderOwesSince() + patience(), goneAt(leader)) : full;
   }
 
   /** The replicas that this one would pass over, as {@link Status#slowLeaders}. */
@@ -246,7 +258,7 @@ final class Pacemaker {
     int abstaining = 0;
     int silent = 0;
     for (int peer : members.others(self)) {
-      if (now >= silentAt(peer)) {
+      if (now >= goneAt(peer)) {
         silent++;
       } else if (abstentions.believe(peer, round.number)) {
         if (peer == leader) {
@@ -259,7 +271,7 @@ final class Pacemaker {
   }
 
   private boolean hearsQuorum(long now) {
-    return 1 + Arrays.stream(members.others(self)).filter(peer -> now < silentAt(peer)).count()
+    return 1 + Arrays.stream(members.others(self)).filter(peer -> now < goneAt(peer)).count()
         >= members.quorum();
   }
 
@@ -274,7 +286,7 @@ final class Pacemaker {
       boolean present =
           replica == self
               || (!hasLeft(replica, round)
-                  && now < silentAt(replica)
+                  && now < goneAt(replica)
                   && leaders.absentSince(replica) >= now - patience());
       if (present && round.vote(Kind.NOTARIZE, replica) == null) {
         undecided++;
@@ -343,6 +355,7 @@ final class Pacemaker {
   void committed(long now) {
     committedAt = now;
     abstentions.committed();
+    peers.forgetSilences();
     timeoutsSinceCommit = 0;
     skipsSinceWait = 0;
   }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerStatuses {
   private final Timing timing;
   private final long[] heardAt;
+  private final long[] longestSilence;
   private final long[] votedThrough;
   private final boolean[] idle;
   private final long[] distrustedUntil;
@@ -16,6 +17,7 @@ final class PeerStatuses {
     this.timing = timing;
     int slots = members.size() + 1;
     heardAt = new long[slots];
+    longestSilence = new long[slots];
     votedThrough = new long[slots];
     idle = new boolean[slots];
     distrustedUntil = new long[slots];
@@ -25,6 +27,9 @@ final class PeerStatuses {
   }
 
   void heard(int peer, Message message, long now) {
+    if (heardAt[peer] != -Timing.NEVER) {
+      longestSilence[peer] = Math.max(longestSilence[peer], now - silentAt(peer, 0));
+    }
     heardAt[peer] = now;
     if (message instanceof Status status) {
       statuses[peer] = status;
@@ -44,6 +49,15 @@ final class PeerStatuses {
   /** Returns the time at which the peer counts as silent, unless it is heard before. */
   long silentAt(int peer, long patienceMs) {
     return heardAt[peer] + patienceMs + (idle[peer] ? timing.idleBeatMs() : 0);
+  }
+
+  /** The longest silence that the peer has come back from, since {@link #forgetSilences}. */
+  long longestSilence(int peer) {
+    return longestSilence[peer];
+  }
+
+  void forgetSilences() {
+    Arrays.fill(longestSilence, 0);
   }
 
   int syncMs(int peer) {

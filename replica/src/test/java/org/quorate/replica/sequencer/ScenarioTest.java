@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -283,6 +285,26 @@ class ScenarioTest {
       cast(1, 60_000);
     }
     cast(1, 8L * delayMs);
+  }
+
+  /** B2761. Nothing overtakes a block, so its leader is silent for as long as it is under way. */
+  @ParameterizedTest
+  @CsvSource({"7,2000", "10,1000", "10,2000"})
+  void aLeaderWhoseBlockFillsItsLinksIsWaitedForInTheEnd(int size, int blockMs) {
+    start(size, 50, Map.of());
+    long[][] busyUntil = new long[size + 1][size + 1];
+    Set<List<Object>> sent = new HashSet<>();
+    world.filter =
+        (from, to, message) -> {
+          if (message instanceof Block block
+              && block.payload().length > 0
+              && sent.add(List.of(from, to, block.id()))) {
+            busyUntil[from][to] = Math.max(busyUntil[from][to], world.now) + blockMs;
+          }
+          return false;
+        };
+    world.distanceMs = (from, to) -> (int) Math.max(0, busyUntil[from][to] - world.now);
+    cast(1, 12L * blockMs);
   }
 
   /**
