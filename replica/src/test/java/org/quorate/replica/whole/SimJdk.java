@@ -51,6 +51,10 @@ public final class SimJdk {
     return SimThreads.current().clock.instant();
   }
 
+  public static long currentTimeMillis() {
+    return now().toEpochMilli();
+  }
+
   public static int nextInt(ThreadLocalRandom unused, int bound) {
     return (int) (nanoTime() % bound);
   }
