@@ -92,3 +92,31 @@ These are simulated links, with no loss and no TCP. The runs on shaped links wer
 
 **What is left.** Consensus still sends 30 MB in that run, against 7 MB of batches. A third of it is quorum certificates, which every replica passes to every other as it ends a round.
 Restarted workers copy 5 MB of unordered batches, since they ask several holders at once. Smaller blocks after failed rounds were not built: on a fast board they would slow the recovery from every stall.
+
+## A leader that is silent because it sends
+
+That run still stopped for good now and then ([B2761](bugs/B2761.md)). We logged why each replica gave each round up, and caught a stop on links of 750 kbit/s.
+After the last commit the block grew to 20 KB, which takes 1.9 s to reach nine peers. The time-out stood at 2.3 to 4.1 s, and would have been enough.
+But of the next 1,137 votes to nullify, 968 were for a silent leader, 166 because others were silent or had given up, and 3 after a wait. Silence was capped at 800 ms, and a round that is skipped does not lengthen the time-out.
+
+| option | verdict |
+|---|---|
+| Let silence last as long as the time-out | On paper: skipped rounds do not grow the time-out, so it can still stop. A grown time-out would also be waited out for a dead leader, as in [seed 20948](simulator.md) |
+| One limit for all peers, from the longest silence of any | On paper: it learns in one round and not in `n`. But after an outage, those who return would make the board wait for those who stay dead |
+| Smaller blocks after failed rounds | On paper: some link is too slow for any fixed limit |
+| **Each peer gets twice the longest silence that it has come back from since the last commit** | Chosen. Each mistake doubles that peer's limit, so mistakes end. Rounds are then waited out, and the time-out grows. A dead peer never lengthens its limit, and a liar only its own |
+
+Only the waits that end a round use it. The choice of a peer to fetch from does not.
+
+In the quick simulator, ten replicas are 100 ms apart, and each block holds up its links for a fixed time. Seconds until one ballot is certified, for two seeds:
+
+| a block takes | before | after |
+|---|---|---|
+| 0.5 s | 14 to 15 | 6.6 to 6.7 |
+| 1 s | not in 300 | 10 |
+| 2 s | not run | 19 |
+| 4 s | not run | 30 |
+| 10 s | not run | 102 to 106 |
+
+**A wrong guess.** We blamed new keys and ballots for the runs of one seed differing. Two runs of one election differed too: the sealers' rota read the real wall clock, which the simulator had not replaced.
+With that replaced, five elections gave the same rounds to the millisecond. The test's first receipt comes after 5.1 s, and its last after 36.8 s.
