@@ -93,7 +93,7 @@ public record LingerRule(int threshold, int needed) {
         if (detector.isAgreedSilent(j)) {
           repeats = true;
         } else if (detector.isInDoubt(j, now)
-            || detector.behind(j) <= detector.linger(j, now) + AGREEMENT) {
+            || detector.behind(j) <= detector.othersLinger(j, now) + AGREEMENT) {
           return Decision.WAIT;
         }
       }

@@ -6,7 +6,9 @@ import static org.quorate.authority.line.LingerRule.LONG;
 import static org.quorate.authority.line.LingerRule.SHORT;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,26 @@ final class LingerRuleTest extends RelayFixture {
     order();
     answer(j -> j != 7, _ -> List.of());
     assertEquals(Collections.nCopies(2, ALL.subList(0, 6)), notes());
+  }
+
+  /** B2821. Crowded servers would not name it yet, so her helpers could only add to its load. */
+  @ParameterizedTest
+  @CsvSource({"900, 7", "1500, 6"})
+  void oneThatIsSlowAtItsWorkIsAwaitedAsLongAsACrowdedServerWould(int delay, int notesGiven) {
+    Map<Object, Long> sentAt = new HashMap<>();
+    for (int slowBy = 0; now < 6_000; now += 50, slowBy = Math.min(delay, slowBy + 25)) {
+      order();
+      answer(j -> j != 7, _ -> List.of());
+      for (var frame : List.copyOf(sent)) {
+        if (now - sentAt.computeIfAbsent(frame, _ -> now) >= slowBy) {
+          sent.remove(frame);
+          List<byte[]> notes = Collections.nCopies(frame.jobs().size(), new byte[1]);
+          relay.answered(frame, new RelayFrame.Reply(List.of(), notes), now);
+        }
+      }
+      relay.tick(false, now);
+    }
+    assertEquals(ALL.subList(0, notesGiven), notes().getLast());
   }
 
   @Test

@@ -21,6 +21,7 @@ final class TightScenarios {
     all.put("tight-board-stall", TightScenarios::boardStall);
     all.put("tight-uneven", s -> uneven(s, 0.52));
     all.put("tight-uneven-over", s -> uneven(s, 0.7));
+    all.put("tight-restarts", TightScenarios::restarts);
     return all;
   }
 
@@ -49,6 +50,21 @@ final class TightScenarios {
         .window("as they fail", 24, 29)
         .window("fault", 30, 49)
         .window("after it", 50, 70);
+  }
+
+  /** Four sites restart 8 s apart and come back cold, while one authority answers no open. */
+  private static void restarts(Setting s) {
+    FarScenarios.distant(s).speed = 0.5;
+    s.cores = 4;
+    s.reading = 12_000;
+    s.boardLatency = 300;
+    s.boardSpread = 0.2;
+    s.deviceLag = 4;
+    s.arrive(52, 0.45 * s.capacity()).window("restarts", 18, 50);
+    for (int i = 0; i < 4; i++) {
+      var _ = FarScenarios.strike(s, List.of(7 - i), FarScenarios.KILL, 18 + 8 * i, 20 + 8 * i);
+    }
+    var _ = FarScenarios.strike(s, List.of(1), FarScenarios.lie(AuthorityLie.HOLDS_OPENS), 20, 45);
   }
 
   private static void drift(Crowd crowd, Processor machine, double usual) {

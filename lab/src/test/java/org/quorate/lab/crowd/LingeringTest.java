@@ -58,6 +58,15 @@ final class LingeringTest {
     assertAtMost(3_000, run.waited("first", 1));
   }
 
+  /** B2821. */
+  @Test
+  void threeSitesThatAreNearlyASecondLateSendNoCrowdToHelpers() {
+    CrowdFigures run = Crowd.run(Scenarios.setting("far-three-slow-950", Runs.small()));
+    assertEquals(0, run.lost());
+    assertAtMost(run.receipts() / 100, run.count(Count.FETCHES));
+    assertAtMost(5_000, run.waited("fault", 0.99));
+  }
+
   @Test
   void threeHealthyAuthoritiesThatAreFurtherAwayAreNeverLeftOut() {
     Setting setting = Scenarios.further(Runs.small(), 5, 6, 7);
