@@ -95,6 +95,23 @@ class EarlierBackupTest {
   }
 
   @Test
+  void theUpgradeIndexesEveryName() throws IOException {
+    desk(secret)
+        .using(
+            register -> {
+              List<MemberRow> members = new ArrayList<>();
+              register.forEachMember(members::add);
+              members.removeIf(member -> member.name().isEmpty());
+              assertTrue(members.size() >= 12, members.toString());
+              for (MemberRow member : members) {
+                assertTrue(
+                    register.withNameLike("Dr " + member.name()).contains(member), member.name());
+              }
+              return true;
+            });
+  }
+
+  @Test
   void theAuthoritiesGetTheFourLoggedAmendmentsAndThenTheUnansweredOne() throws IOException {
     var _ = staffOf(secret);
     List<Amendment> listed = new ArrayList<>();

@@ -2,6 +2,7 @@ package org.quorate.memberlist;
 
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -150,10 +151,12 @@ public final class Spellings {
     return runs;
   }
 
-  /** The same for all spellings of a name, and for some other names. Empty if it has no words. */
-  public static String key(String name) {
-    String letters = letters(parts(name));
-    return letters.isEmpty() ? "" : "name " + letters.replace("a", "").replace("e", "");
+  /**
+   * The same for the {@link #parts} of all spellings of a name, and of some other names: their
+   * letters in order, without a and e. A register's index has these, so they never change.
+   */
+  public static String key(List<String> parts) {
+    return letters(parts).replace("a", "").replace("e", "");
   }
 
   /** Whether these differ only in marks, spaces, the order of their words, and as ü from ue. */
@@ -169,7 +172,8 @@ public final class Spellings {
   }
 
   private static String letters(List<String> parts) {
-    int[] letters = String.join("", parts).codePoints().sorted().toArray();
+    int[] letters = String.join("", parts).codePoints().toArray();
+    Arrays.sort(letters);
     return new String(letters, 0, letters.length);
   }
 

@@ -7,18 +7,22 @@ import static org.quorate.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.memberlist.Spellings;
 import org.quorate.memberlist.TypedWords;
 import org.quorate.registrar.changes.Amender;
+import org.quorate.registrar.search.NameForms;
 
 /** However her name is typed, she is one person. */
 class SpellingsTest {
@@ -83,23 +87,111 @@ class SpellingsTest {
   void anotherSpellingAtAnotherAddressGetsNoSecondCode(String one, String other, @TempDir Path dir)
       throws IOException {
     OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
-    assertIsDoubted(roll, one, other);
-    assertIsDoubted(roll, other, one);
+    assertIsDoubted(roll, one, other, "has the name of");
+    assertIsDoubted(roll, other, one, "has the name of");
     assertTrue(roll.desk(1).lookUp(one).getFirst().startsWith("\"M1\""));
   }
 
+  /** B2053. */
   @Test
-  @KnownBug(id = "B2053", failsWith = "nothing was thrown")
-  void norDoesOneWithThreeChangesInAWord(@TempDir Path dir) throws IOException {
-    assertIsDoubted(new OpenRoll(dir, 1, 6, 1), "Eva van der Wal-Smit", "Eva Vanderwalsmit");
+  void norDoesOneWithATitleAWordMoreOrASlip(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    String pairs =
+        """
+        Eva Smit, Dr Eva Smit
+        Mrs Eva Smit, Dr. Eva Smit
+        Eva Smit, SMIT Eva Maria
+        Eva Smit, Prof. Dr. Eva Maria Louise Smit
+        Eva M. Smit, Eva Maria Smit
+        Eva Vanderwal, Eva Maria van der Wal
+        Jörg Müller, Hans Joerg Mueller
+        Sean O´Dale, Mr Sean ODale
+        Eva Smit, Eva Smitt
+        John Smith, Jhon Smith
+        John Smith, Smyth John
+        Mr John A Smith, John Smth
+        Ирина Петрова, Ирина Питрова
+        Νίκος Παππάς, Νίκος Παπάς
+        """;
+    for (String[] pair : pairs.lines().map(line -> line.split(", ")).toList()) {
+      assertIsDoubted(roll, pair[0], pair[1], "has nearly the name of");
+      assertIsDoubted(roll, pair[1], pair[0], "has nearly the name of");
+    }
   }
 
-  private static void assertIsDoubted(OpenRoll roll, String stored, String typed)
+  /** B2053. */
+  @Test
+  void norDoesOneWithThreeChangesInAWord(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    assertIsDoubted(roll, "Eva van der Wal-Smit", "Eva Vanderwalsmit", "has the name of");
+    assertIsDoubted(roll, "Ana ʿAlaʼi", "Ana Alai", "has the name of");
+  }
+
+  @Test
+  void likeNamesOfOneListAreADoubtToo(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    Amender add = new Amender(roll.desk(1), Amender.Action.ADD, Amender.Permit.NONE, null);
+    List<MemberRow> list =
+        List.of(
+            newcomer("Eva Smit", "eva@example.org", "", ""),
+            newcomer("Eva Smitt", "smit@example.org", "", "").withId("N2"));
+    assertRefused("has nearly the name of the member \"N1\"", () -> add.run(list, _ -> {}));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Mark Smith, Mary Smith",
+    "John Smith, Jane Smith",
+    "John Alan Smith, John Peter Smith",
+    "Mr Smith, John Smith",
+    "Eva van der Wal, Eva van der Berg",
+    "Member 12345, Member 12346",
+    "김민수, 김민주"
+  })
+  void anotherPersonsNameIsNoDoubt(String one, String other) {
+    assertFalse(new NameForms(one).isLike(other));
+    assertFalse(new NameForms(other).isLike(one));
+  }
+
+  @Test
+  void likeNamesAlwaysMeetInTheIndex() {
+    Random random = new Random(1);
+    List<String> words =
+        List.of("Dr", "A", "Anna", "Ana", "Nana", "Bert", "Bret", "Brett", "Annabert", "O´Bert");
+    int like = 0;
+    for (int pair = 0; pair < 3000; pair++) {
+      List<String> names = new ArrayList<>();
+      while (names.size() < 2) {
+        names.add(
+            random
+                .ints(1 + random.nextInt(4), 0, words.size())
+                .mapToObj(words::get)
+                .collect(Collectors.joining(" ")));
+      }
+      NameForms one = new NameForms(names.getFirst());
+      NameForms other = new NameForms(names.getLast());
+      assertEquals(one.isLike(names.getLast()), other.isLike(names.getFirst()), names.toString());
+      if (one.isLike(names.getLast())) {
+        like++;
+        assertFalse(Collections.disjoint(one.sought(), other.terms()), names.toString());
+      }
+    }
+    assertTrue(like > 100, like + " pairs were alike");
+  }
+
+  @Test
+  void aNamesTermsAreAsTheIndexHasThem() {
+    assertEquals(
+        Set.of("dimmrstv", "immstv", "imstv", "shorter imstv", "shorter mv", "shorter immst"),
+        new NameForms("Dr Eva M. Smit").terms());
+  }
+
+  private static void assertIsDoubted(OpenRoll roll, String stored, String typed, String doubt)
       throws IOException {
     roll.correct(MemberRow.named("M1", stored, ""));
     Amender add = new Amender(roll.desk(1), Amender.Action.ADD, Amender.Permit.NONE, null);
     assertRefused(
-        "has the name of the member \"M1\"",
+        doubt + " the member \"M1\"",
         () -> add.run(List.of(newcomer(typed, "new@example.org", "", "")), _ -> {}));
   }
 

@@ -148,6 +148,9 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     try (SecretDraft file = SecretDraft.open(out);
         SecretDraft successor = SecretDraft.open(real);
         RegisterBuilder register = amendable ? newRegister(manifest, seed, number, read) : null) {
+      if (register != null && manifest.definition().makesBallots()) {
+        register.addTransactions();
+      }
       Links links = new Links(site, manifest.definition().wordings());
       boolean two = manifest.definition().registrars() == 2;
       CodesFile codes = new CodesFile(file.stream(), columns.headings(), links, two ? number : 0);
@@ -167,9 +170,6 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       codes.flush();
       if (register != null) {
         register.spares(manifest.definition(), seed);
-        if (manifest.definition().makesBallots()) {
-          register.addTransactions();
-        }
         register.writeTo(successor);
       }
       // A run that died after this step left the very same file, and the seed.

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.election.DisplayText;
@@ -24,7 +25,7 @@ import org.quorate.registrar.issue.AddressCheck;
 
 /**
  * Finds the member whom a newcomer may be: one with a like id, or with her name and her e-mail or
- * postal address. Someone with her name alone may be she too, at a new address, and so may someone
+ * postal address. Someone with a {@link NameForms like name} alone may be she too, at a new address, and so may someone
  * with her address alone, under a new name.
  */
 public final class Likeness {
@@ -49,8 +50,9 @@ public final class Likeness {
   }
 
   private static List<String> keysOf(MemberRow member) {
-    return Stream.concat(addressesOf(member).stream(), Stream.of(Spellings.key(member.name())))
-        .filter(key -> !key.isEmpty())
+    Set<String> nameTerms = new NameForms(member.name()).terms();
+    return Stream.concat(
+            addressesOf(member).stream(), nameTerms.stream().map(term -> "name " + term))
         .toList();
   }
 
@@ -68,23 +70,40 @@ public final class Likeness {
     return termsOf(newcomer).stream().flatMap(this::with).filter(one -> ids.add(one.id())).toList();
   }
 
-  /** The same, and then some of those who have only her address, or only her name. */
+  /** The same, and then some of those who have only her address, her name, or one like it. */
   public List<MemberRow> othersWhoMayBe(MemberRow newcomer) {
     Map<String, MemberRow> others = new LinkedHashMap<>();
     othersLike(newcomer).forEach(one -> others.put(one.id(), one));
-    for (String key : keysOf(newcomer)) {
-      byNameOrAddress.getOrDefault(key, new LinkedHashMap<>()).sequencedValues().reversed().stream()
-          .filter(one -> !one.id().equals(newcomer.id()) && !others.containsKey(one.id()))
-          .filter(one -> haveOneName(one, newcomer) || haveOneAddress(one, newcomer))
-          .limit(NAMESAKES_SHOWN)
-          .toList()
-          .forEach(one -> others.put(one.id(), one));
+    Consumer<Stream<MemberRow>> show =
+        some ->
+            some.filter(one -> !one.id().equals(newcomer.id()) && !others.containsKey(one.id()))
+                .distinct()
+                .limit(NAMESAKES_SHOWN)
+                .toList()
+                .forEach(one -> others.put(one.id(), one));
+    for (String address : addressesOf(newcomer)) {
+      show.accept(
+          latestWith(address)
+              .filter(one -> haveOneName(one, newcomer) || haveOneAddress(one, newcomer)));
     }
+    NameForms name = new NameForms(newcomer.name());
+    List<MemberRow> namesakes =
+        name.sought().stream()
+            .flatMap(term -> latestWith("name " + term))
+            .filter(one -> name.isLike(one.name()))
+            .toList();
+    show.accept(namesakes.stream().filter(one -> haveOneName(one, newcomer)));
+    show.accept(namesakes.stream().filter(one -> !haveOneName(one, newcomer)));
     return List.copyOf(others.values());
   }
 
+  private Stream<MemberRow> latestWith(String key) {
+    return Stream.ofNullable(byNameOrAddress.get(key))
+        .flatMap(members -> members.sequencedValues().reversed().stream());
+  }
+
   static boolean haveOneName(MemberRow one, MemberRow other) {
-    return !Spellings.key(one.name()).isEmpty() && Spellings.areOneName(one.name(), other.name());
+    return !Spellings.parts(one.name()).isEmpty() && Spellings.areOneName(one.name(), other.name());
   }
 
   /**
@@ -131,18 +150,21 @@ public final class Likeness {
   /** A sentence that names them all. */
   public static String describe(MemberRow newcomer, List<MemberRow> others) {
     return others.stream()
-        .map(
-            other ->
-                (idTerm(other.id()).equals(idTerm(newcomer.id()))
-                        ? " looks like"
-                        : !haveOneName(other, newcomer)
-                            ? " has the address of"
-                            : Collections.disjoint(addressesOf(other), addressesOf(newcomer))
-                                ? " has the name of"
-                                : " has the name and address of")
-                    + " the member "
-                    + DisplayText.quoted(other.id()))
+        .map(other -> how(newcomer, other) + " the member " + DisplayText.quoted(other.id()))
         .collect(Collectors.joining(", and", DisplayText.quoted(newcomer.id()), "."));
+  }
+
+  private static String how(MemberRow newcomer, MemberRow other) {
+    if (idTerm(other.id()).equals(idTerm(newcomer.id()))) {
+      return " looks like";
+    }
+    boolean areApart = Collections.disjoint(addressesOf(other), addressesOf(newcomer));
+    if (haveOneName(other, newcomer)) {
+      return areApart ? " has the name of" : " has the name and address of";
+    }
+    return haveOneAddress(other, newcomer) || !new NameForms(newcomer.name()).isLike(other.name())
+        ? " has the address of"
+        : " has nearly the name of";
   }
 
   private static List<String> addressesOf(MemberRow member) {

@@ -263,6 +263,10 @@ public final class Register implements AutoCloseable {
     return MemberSearch.withAnySpelling(query, file.tables()).stream().map(this::current).toList();
   }
 
+  public List<MemberRow> withNameLike(String name) throws IOException {
+    return file.tables().withNameLike(name).stream().map(this::current).toList();
+  }
+
   public Map<String, Integer> olderCodes() {
     return Map.copyOf(olderCodes);
   }

@@ -140,7 +140,10 @@ public final class RegisterBuilder implements AutoCloseable {
     idle().append(kind, fields);
   }
 
-  /** Gives the register the current format, in which the authorities keep its journal. */
+  /**
+   * Gives the register the current format, in which the authorities keep its journal. That is
+   * quickest before it has members.
+   */
   public void addTransactions() throws IOException {
     idle().addTransactions();
   }

@@ -127,8 +127,8 @@ public final class RegisterFiles {
       if (old.isUnkeyed()) {
         new UnkeyedRegister(old, fresh, tell).mend();
       } else {
-        old.forEachMember(fresh::member);
         fresh.copyTransactions(old);
+        old.forEachMember(fresh::member);
       }
       fresh.writeTo(draft);
     }

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,6 +19,7 @@ import org.quorate.election.Passphrase;
 import org.quorate.registrar.MemberRow;
 import org.quorate.registrar.search.Likeness;
 import org.quorate.registrar.search.MemberSearch;
+import org.quorate.registrar.search.NameForms;
 
 /**
  * A connection to a register's SQLite file, whose tables docs/spec/files.md describes. It may read
@@ -29,13 +32,19 @@ public final class RegisterTables implements AutoCloseable {
   static final int VERSION = 6;
 
   /**
-   * It has no transactions. An election of version 1 or 2 keeps it, so that release 0.6.0 can still
+   * It has no transactions, and no index of names. An election of version 1 or 2 keeps it, so that release 0.6.0 can still
    * finish the voting.
    */
   public static final int UNSTORED_VERSION = 5;
 
   /** It has no key of ids, and its index may lack members. It is read only to be migrated. */
   static final int UNKEYED_VERSION = 4;
+
+  private static final String INDEX =
+      "CREATE VIRTUAL TABLE %s USING fts5"
+          + " (tokens, content='', contentless_delete=1, detail=none, tokenize=ascii)";
+
+  private static final String ADD_NAME = "INSERT INTO names (rowid, tokens) VALUES (?, ?)";
 
   private static final List<String> SCHEMA =
       List.of(
@@ -45,8 +54,7 @@ public final class RegisterTables implements AutoCloseable {
           "CREATE TABLE spares (roll_index INTEGER PRIMARY KEY, line BLOB NOT NULL, crc INT)",
           "CREATE TABLE members (place INTEGER PRIMARY KEY, id BLOB NOT NULL, line BLOB NOT NULL, crc INT)",
           "CREATE TABLE journal (number INTEGER PRIMARY KEY, line BLOB NOT NULL, crc INT)",
-          "CREATE VIRTUAL TABLE terms USING fts5"
-              + " (tokens, content='', contentless_delete=1, detail=none, tokenize=ascii)");
+          INDEX.formatted("terms"));
 
   /** Takes a member, and returns whether it wants the next. */
   public interface Members {
@@ -58,11 +66,13 @@ public final class RegisterTables implements AutoCloseable {
     private final byte[] id;
     private final byte[] line;
     private final String tokens;
+    private final String nameTokens;
 
-    private Row(byte[] id, byte[] line, String tokens) {
+    private Row(byte[] id, byte[] line, String tokens, String nameTokens) {
       this.id = id;
       this.line = line;
       this.tokens = tokens;
+      this.nameTokens = nameTokens;
     }
   }
 
@@ -74,13 +84,16 @@ public final class RegisterTables implements AutoCloseable {
 
   private final Path path;
   private final List<String> headings;
+  private boolean hasNames;
 
-  private RegisterTables(Path path, Database database, RegisterKey key, byte[] head) {
+  private RegisterTables(Path path, Database database, RegisterKey key, byte[] head)
+      throws IOException {
     this.path = path;
     this.database = database;
     this.key = key;
     this.head = opened(head);
     headings = RegisterFormat.columns(this.head).others();
+    hasNames = hasTransactions();
   }
 
   /** Makes the tables of format 5 in an empty database. */
@@ -128,6 +141,14 @@ public final class RegisterTables implements AutoCloseable {
   /** Takes a register of format 5 to the current one. Call it in a transaction. */
   public void addTransactions() throws IOException {
     database.run(TransactionRows.SCHEMA);
+    database.run(INDEX.formatted("names"));
+    database.each(
+        "SELECT place, line FROM members ORDER BY place",
+        row -> {
+          database.run(ADD_NAME, row.getLong(1), nameTokens(member(row.getBytes(2))));
+          return true;
+        });
+    hasNames = true;
     database.run("PRAGMA user_version = " + VERSION);
   }
 
@@ -199,7 +220,12 @@ public final class RegisterTables implements AutoCloseable {
     return new Row(
         key.ofId(member.id()),
         key.seal(own ? RegisterFormat.WITH_HEADINGS : RegisterFormat.MEMBER, member.fields(own)),
-        key.tokens(MemberSearch.termsOf(member, key.isLocked())));
+        key.tokens(MemberSearch.termsOf(member, key.isLocked())),
+        nameTokens(member));
+  }
+
+  private String nameTokens(MemberRow member) {
+    return key.tokens(new NameForms(member.name()).terms());
   }
 
   private MemberRow member(byte[] row) {
@@ -214,6 +240,9 @@ public final class RegisterTables implements AutoCloseable {
   void add(long place, Row row) throws IOException {
     database.run("INSERT INTO members VALUES (?, ?, ?, ?)", place, row.id, row.line, crc(row.line));
     database.run("INSERT INTO terms (rowid, tokens) VALUES (?, ?)", place, row.tokens);
+    if (hasNames) {
+      database.run(ADD_NAME, place, row.nameTokens);
+    }
   }
 
   /** Stores a member in place of the one with her id, if there is one. */
@@ -231,6 +260,9 @@ public final class RegisterTables implements AutoCloseable {
           crc(row.line),
           places.getFirst());
       database.run("UPDATE terms SET tokens = ? WHERE rowid = ?", row.tokens, places.getFirst());
+      if (hasNames) {
+        database.run("UPDATE names SET tokens = ? WHERE rowid = ?", row.nameTokens, places.getFirst());
+      }
     }
   }
 
@@ -240,7 +272,7 @@ public final class RegisterTables implements AutoCloseable {
     if (terms.isEmpty()) {
       database.each("SELECT line FROM members ORDER BY place", rows);
     } else {
-      matching(key.tokens(terms), rows);
+      matching("terms", key.tokens(terms), rows);
     }
   }
 
@@ -262,23 +294,46 @@ public final class RegisterTables implements AutoCloseable {
 
   /** Whether anyone may have one of these terms. */
   public boolean hasAny(Collection<String> terms) throws IOException {
-    String any = key.tokens(terms).strip().replace(" ", " OR ");
-    return database.number("SELECT EXISTS (SELECT 1 FROM terms WHERE terms MATCH ?)", any) > 0;
+    String exists = "SELECT EXISTS (SELECT 1 FROM terms WHERE terms MATCH ?)";
+    return database.number(exists, anyOf(terms)) > 0;
+  }
+
+  private String anyOf(Collection<String> terms) {
+    return key.tokens(terms).strip().replace(" ", " OR ");
+  }
+
+  /** In the list's order. Only a register of the current format can tell. */
+  public List<MemberRow> withNameLike(String name) throws IOException {
+    NameForms forms = new NameForms(name);
+    Set<String> sought = forms.sought();
+    List<MemberRow> found = new ArrayList<>();
+    Map<String, Boolean> isLike = new HashMap<>();
+    if (!sought.isEmpty()) {
+      matching(
+          "names",
+          anyOf(sought),
+          row -> {
+            MemberRow one = member(row.getBytes(1));
+            return !isLike.computeIfAbsent(one.name(), forms::isLike) || found.add(one);
+          });
+    }
+    return found;
   }
 
   /** As {@link #candidates}, for all who have every term of one list in each of these choices. */
   public void candidatesFor(List<Set<List<String>>> choices, Members visitor) throws IOException {
     matching(
+        "terms",
         choices.stream()
             .map(choice -> choice.stream().map(key::tokens).collect(joining(") OR (", "((", "))")))
             .collect(joining(" AND ")),
         found -> visitor.take(member(found.getBytes(1))));
   }
 
-  private void matching(String expression, Database.Rows rows) throws IOException {
+  private void matching(String index, String expression, Database.Rows rows) throws IOException {
     database.each(
-        "SELECT line, place FROM terms CROSS JOIN members ON place = terms.rowid"
-            + " WHERE terms MATCH ? ORDER BY terms.rowid",
+        "SELECT line FROM %1$s CROSS JOIN members ON place = %1$s.rowid WHERE %1$s MATCH ? ORDER BY %1$s.rowid"
+            .formatted(index),
         rows,
         expression);
   }
