@@ -2,6 +2,7 @@ package org.quorate.desk;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,14 @@ record ClerkActions(
   private static final int LOOKS_FOR_A_CHANGE = 10;
 
   private static final int LEAST_LOOKS = 2000;
+
+  private static final int OWN_CODES = 3;
+
+  /** The codes that a member may get with no clerk. */
+  Allowance ownCodes(String id) {
+    String name = "codes " + live.desk.board().manifest().idHex() + id;
+    return Allowance.inAll(name, OWN_CODES).exceptFailures();
+  }
 
   private static Allowance looks(Staff staff) {
     return Allowance.daily(
@@ -164,12 +173,32 @@ record ClerkActions(
     live.mailed(code);
   }
 
-  /** Sends a code that the mail server did not take, unless it has gone another way since. */
+  /** The ids of those who could vote with a new code that the mail server did not take. */
+  List<String> owed() throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (String id : live.returned()) {
+      Optional<MemberRow> member = live.find(id).filter(one -> obstacle(one).isEmpty());
+      if (member.flatMap(live::stateOf).equals(Optional.of(CodeState.UNSENT))) {
+        ids.add(id);
+      }
+    }
+    return ids;
+  }
+
+  /**
+   * Sends such a code, unless it has gone another way since. It counts among her own codes, or a
+   * mailbox that defers each once could use up the spares.
+   */
   void mailAgain(String id) throws IOException {
     MemberRow member = member(id);
     DeskRefusal.unless(obstacle(member).isEmpty(), Reason.CHANGED_MEANWHILE);
     mails.requireRecipient(member);
-    mail(live.handAgain(id).orElseThrow(() -> new DeskRefusal(Reason.CHANGED_MEANWHILE)));
+    book.change(
+        StaffStore.DESK,
+        Act.NEW_CODE,
+        id,
+        Allowance.inAll(ownCodes(id).name(), Long.MAX_VALUE),
+        () -> mail(live.handAgain(id).orElseThrow(() -> new DeskRefusal(Reason.CHANGED_MEANWHILE))));
   }
 
   private void mail(Amender.NewCode code) throws IOException {

@@ -12,19 +12,21 @@ import org.quorate.mail.SentLog;
 import org.quorate.registrar.SharedRegister;
 import org.quorate.registrar.store.Database;
 
-/** Follows the board and the mailing, for the desk's pages. */
+/** Follows the board and the mailing, for the desk's pages, and sends the {@link OwedCodes}. */
 final class DeskWatch implements AutoCloseable {
   private static final Duration REFRESH = Duration.ofSeconds(5);
 
   private final SharedRegister live;
   private final StaffStore book;
-  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(3);
+  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(4);
   private volatile SentLog.Counts mailing = SentLog.Counts.NONE;
   private volatile long sentLogBytes;
 
-  DeskWatch(SharedRegister live, StaffStore book, BookJournal journal, Path sentLog) {
-    this.live = live;
-    this.book = book;
+  DeskWatch(ClerkActions work, BookJournal journal, Path sentLog) {
+    live = work.live();
+    book = work.book();
+    OwedCodes owed = new OwedCodes(work);
+    repeat(() -> owed.sendIfDue(watch::isShutdown));
     repeat(() -> followBoard(journal));
     repeat(journal::level);
     repeat(() -> followMailing(sentLog));

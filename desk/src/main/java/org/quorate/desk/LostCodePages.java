@@ -40,7 +40,6 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
   private static final String COOKIE = "portal";
   private static final int TRIES_FROM_AN_ADDRESS = 20;
   private static final int LINKS_A_DAY = 3;
-  private static final int CODES_IN_ALL = 3;
   private static final int MOST_WAITING = 1000;
 
   private final ClerkActions work;
@@ -270,16 +269,10 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
       return false;
     }
     try {
-      withinHerCodes(act, member.id(), replacing);
+      work.book().change("", act, member.id(), work.ownCodes(member.id()), replacing);
       presses.forget(call.from(), member.id());
       return true;
     } catch (DeskRefusal refusal) {
-      if (refusal.reason == DeskRefusal.Reason.NOT_TAKEN) {
-        retries.after(
-            refusal,
-            "code " + member.id(),
-            () -> withinHerCodes(act, member.id(), () -> work.mailAgain(member.id())));
-      }
       refuse(call, member, wordsFor(refusal.reason));
     } catch (IllegalArgumentException | IllegalStateException nothingChanged) {
       refuse(call, member, "try_later");
@@ -287,11 +280,6 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
       refuse(call, member, "code_in_doubt");
     }
     return false;
-  }
-
-  private void withinHerCodes(Act act, String id, Database.Work sending) throws IOException {
-    String name = "codes " + work.live().desk.board().manifest().idHex() + id;
-    work.book().change("", act, id, Allowance.inAll(name, CODES_IN_ALL).exceptFailures(), sending);
   }
 
   private static String wordsFor(DeskRefusal.Reason reason) {

@@ -28,6 +28,9 @@ public final class StaffStore implements AutoCloseable {
   /** In the log, whoever ran a command. No staff member can have this name. */
   public static final String COMMAND = "(command)";
 
+  /** The same for what the desk does by itself. */
+  static final String DESK = "(desk)";
+
   private static final int VERSION = 3;
 
   private static final List<String> SCHEMA =

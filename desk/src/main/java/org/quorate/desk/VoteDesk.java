@@ -166,7 +166,7 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
       opened.push(
           new WebFront(members.listen(), members.address(), settings.certificate(), once)::close);
     }
-    DeskWatch watch = new DeskWatch(live, book, journal, settings.sentLog());
+    DeskWatch watch = new DeskWatch(work, journal, settings.sentLog());
     opened.push(watch::close);
     pages.members = new StaffPages.AboutMembers(new ClerkPages(work, seal), watch.pages(room));
   }
@@ -207,7 +207,7 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
           && now.isAfter(definition.closes().minus(LAST_HOURS))
           && now.isBefore(deadline.plus(definition.grace()).plus(RESTS_AFTER))) {
         wake();
-      } else if (isRehearsing()) {
+      } else if (isRehearsing() || owesCodes()) {
         lastPage = now;
       } else if (Duration.between(lastPage, now).abs().compareTo(RESTS_AFTER) > 0) {
         rest();
@@ -225,6 +225,11 @@ final class VoteDesk implements SignInPages.Inside, Closeable {
     StaffPages.AboutMembers open = pages.members;
     return open != null
         && open.officer().control().filter(it -> it.room().isRehearsing()).isPresent();
+  }
+
+  private boolean owesCodes() throws IOException {
+    StaffPages.AboutMembers open = pages.members;
+    return open != null && !open.clerk().work().owed().isEmpty();
   }
 
   private synchronized void rest() throws IOException {

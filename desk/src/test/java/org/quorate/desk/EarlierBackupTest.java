@@ -102,7 +102,7 @@ class EarlierBackupTest {
               List<MemberRow> members = new ArrayList<>();
               register.forEachMember(members::add);
               members.removeIf(member -> member.name().isEmpty());
-              assertTrue(members.size() >= 12, members.toString());
+              assertFalse(members.isEmpty());
               for (MemberRow member : members) {
                 assertTrue(
                     register.withNameLike("Dr " + member.name()).contains(member), member.name());

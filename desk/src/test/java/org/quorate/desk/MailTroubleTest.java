@@ -18,8 +18,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -72,6 +74,10 @@ class MailTroubleTest {
   void open() throws IOException {
     roll = new OpenRoll(dir, 1, 6, 1);
     relay = closedLater(new ScriptedRelay());
+    startDesk();
+  }
+
+  private void startDesk() throws IOException {
     Definition definition = roll.manifest.definition();
     SharedRegister live = closedLater(new SharedRegister(roll.desk(1)));
     var mails =
@@ -98,6 +104,12 @@ class MailTroubleTest {
     for (AutoCloseable one : opened) {
       one.close();
     }
+  }
+
+  private void watch() throws IOException {
+    BookJournal journal = new BookJournal(roll.secret(1), () -> roll.now, _ -> {});
+    journal.use(work.live().desk);
+    closedLater(new DeskWatch(work, journal, dir.resolve("sent")));
   }
 
   private String post(String path, String form) throws Exception {
@@ -196,6 +208,7 @@ class MailTroubleTest {
     AtomicInteger offered = new AtomicInteger();
     relay.onDot = _ -> offered.incrementAndGet() % 2 == 1 ? "451 4.7.1 later" : "250 ok";
     assertHolds("no longer works", post("/confirm", askForLink()));
+    watch();
     assertSheGetsTheOneSpare();
     assertEquals(List.of(HERS, HERS), relay.taken);
   }
@@ -400,6 +413,70 @@ class MailTroubleTest {
     assertThrows(DeskRefusal.class, () -> work.replaceAndMail(her));
     assertEquals(List.of(), relay.taken);
     assertTrue(roll.board.canVote(her.index()), "the member holds no code that can vote");
+  }
+
+  private void refuseTheCodeOf(String id) {
+    relay.onDot = _ -> "550 5.4.5 Daily user sending limit exceeded";
+    assertRefused("NOT_TAKEN", () -> work.replaceAndMail(roll.member(id)));
+  }
+
+  /** B2050. */
+  @Test
+  void aCodeThatWasNotTakenIsSentOnceByADeskThatStartsFromAnOldCopy() throws Exception {
+    byte[] old = Files.readAllBytes(roll.secret(1));
+    refuseTheCodeOf("M1");
+    while (opened.size() > 1) {
+      opened.pop().close();
+    }
+    Files.write(roll.secret(1), old);
+    startDesk();
+    work.live().refresh();
+    relay.onDot = _ -> "250 ok";
+    for (int start = 0; start < 2; start++) {
+      new OwedCodes(work).sendIfDue(() -> false);
+    }
+    assertEquals(List.of(HERS), relay.taken);
+    assertSheGetsTheOneSpare();
+    assertHolds("(desk)", work.book().lines("M1", Long.MAX_VALUE, 1).toString());
+  }
+
+  @Test
+  void owedCodesAreOfferedEverMoreRarelyAndNoneHoldsUpAnother() throws Exception {
+    refuseTheCodeOf("M1");
+    refuseTheCodeOf("M4");
+    AtomicInteger offered = new AtomicInteger();
+    relay.onDot = _ -> "451 4.7.1 not yet, " + offered.incrementAndGet();
+    OwedCodes owed = new OwedCodes(work);
+    for (int second = 0; second < 80; second++) {
+      roll.now = roll.now.plusSeconds(1);
+      owed.sendIfDue(() -> false);
+    }
+    assertEquals(5, offered.get(), "at 0, 5, 15, 35 and 75 s");
+
+    relay.onDot = to -> to.equals(HERS) ? "554 5.7.1 not for her" : "250 ok";
+    for (int turn = 0; turn < 2; turn++) {
+      roll.now = roll.now.plus(OwedCodes.LONGEST_WAIT);
+      owed.sendIfDue(() -> false);
+    }
+    assertEquals(List.of("m4@example.org"), relay.taken);
+    assertEquals(List.of("M1"), work.owed());
+  }
+
+  @Test
+  void noCodeIsOwedOnceItMayHaveGoneOrIsRevokedOrVotingHasClosed() throws Exception {
+    refuseTheCodeOf("M1");
+    refuseTheCodeOf("M4");
+    assertEquals(List.of("M1", "M4"), work.owed());
+    Instant now = roll.now;
+    roll.now = roll.manifest.definition().closes();
+    assertEquals(List.of(), work.owed());
+
+    roll.now = now;
+    roll.amend(Amender.Action.REVOKE, OpenRoll.id("M4"));
+    work.live().refresh();
+    relay.onDot = _ -> "bye";
+    assertRefused("NOT_MAILED", () -> work.mailAgain("M1"));
+    assertEquals(List.of(), work.owed());
   }
 
   @Test

@@ -97,6 +97,7 @@ public final class SharedRegister implements AutoCloseable {
   private final AtomicLong snapshots = new AtomicLong();
   private volatile @Nullable Snapshot snapshot;
   private volatile List<DeskProposal> proposals = List.of();
+  private volatile List<String> returned = List.of();
 
   public SharedRegister(RegisterSession desk) throws IOException {
     this.desk = desk;
@@ -124,6 +125,11 @@ public final class SharedRegister implements AutoCloseable {
           }
           step.take(register);
           proposals = List.copyOf(register.journal().proposals().values());
+          returned =
+              register.journal().returned().stream()
+                  .filter(register::isUnsent)
+                  .flatMap(code -> register.journal().holderOf(code).stream())
+                  .toList();
           return true;
         };
     var _ = amends ? desk.amending(task) : desk.using(task);
@@ -250,6 +256,11 @@ public final class SharedRegister implements AutoCloseable {
     } finally {
       notMailed(code);
     }
+  }
+
+  /** The ids of the members whose codes were taken back, and have not left since. */
+  public List<String> returned() {
+    return returned;
   }
 
   /** A code that was taken back, with her details as they are now, unless it has left since. */

@@ -95,6 +95,9 @@ public final class ChangeJournal {
   /** The spares that the log has activated, and that no command has begun to hand out. */
   private final Set<Integer> held = new HashSet<>();
 
+  /** Those of them that came back from the mail server. */
+  private final Set<Integer> returned = new LinkedHashSet<>();
+
   /** The spares that were held until they were last handed out. */
   private final Set<Integer> handedOnce = new HashSet<>();
 
@@ -258,6 +261,7 @@ public final class ChangeJournal {
       case VOIDING -> voiding.add(spare);
       case "copied" -> copied.add(change.activate());
       case "handing" -> {
+        returned.remove(change.activate());
         handedOnce.remove(change.activate());
         if (held.remove(change.activate())) {
           handedOnce.add(change.activate());
@@ -266,6 +270,7 @@ public final class ChangeJournal {
       case "returned" -> {
         if (handedOnce.remove(change.activate())) {
           held.add(change.activate());
+          returned.add(change.activate());
           strayed.remove(change.activate());
         }
       }
@@ -464,6 +469,11 @@ public final class ChangeJournal {
   /** Whether this is a new code that is certain never to have left the file. */
   public boolean isHeld(int index) {
     return held.contains(index) && !copied.contains(index);
+  }
+
+  /** The held codes that the mail server did not take, the oldest first. Some may be revoked. */
+  public List<Integer> returned() {
+    return returned.stream().filter(this::isHeld).toList();
   }
 
   /** The revocations without a new code that it has begun or seen logged. */
