@@ -50,6 +50,13 @@ final class RegisterCommands {
             "A file of codes in which to correct her row too, for `quorate mail`. With no member, it brings the file up to earlier corrections, or adds the checks that an older one lacks.")
     private @Nullable Path codes;
 
+    @Option(
+        names = "--spare",
+        paramLabel = "N",
+        description =
+            "If the journal has lost this late member: the spare that she holds. The other registrar's `roll lookup` shows it. This needs the board.")
+    private @Nullable Integer spare;
+
     @Mixin private RollCommand.ListFormat format;
     @Mixin private HelpDeskCommands.Particulars given;
 
@@ -69,6 +76,12 @@ final class RegisterCommands {
     }
 
     private List<MemberRow> correct(Corrector corrector) throws IOException {
+      if (spare != null) {
+        if (id == null || list != null) {
+          throw new IllegalArgumentException("--spare is for one member. Give her id.");
+        }
+        return corrector.run(given.of(id), spare);
+      }
       if (id == null && list == null && codes != null) {
         given.requireNone();
         return corrector.run();

@@ -198,7 +198,8 @@ record ClerkActions(
         Act.NEW_CODE,
         id,
         Allowance.inAll(ownCodes(id).name(), Long.MAX_VALUE),
-        () -> mail(live.handAgain(id).orElseThrow(() -> new DeskRefusal(Reason.CHANGED_MEANWHILE))));
+        () ->
+            mail(live.handAgain(id).orElseThrow(() -> new DeskRefusal(Reason.CHANGED_MEANWHILE))));
   }
 
   private void mail(Amender.NewCode code) throws IOException {

@@ -239,7 +239,7 @@ public record MemberRow(
   }
 
   /** The same, with those of this code. */
-  MemberRow placedAt(int code, Banding banding) {
+  public MemberRow placedAt(int code, Banding banding) {
     Map<String, String> cells = banding.cellsOf(banding.bandAt(code));
     Details place = new Details(List.copyOf(cells.keySet()), List.copyOf(cells.values()));
     return placedAs(new MemberRow(index, id, name, email, language, place), banding);

@@ -32,6 +32,7 @@ import org.quorate.memberlist.Problems;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.registrar.changes.BoardOnlyChanges;
 import org.quorate.registrar.changes.LostChanges;
 import org.quorate.registrar.changes.TimeToVote;
 import org.quorate.registrar.changes.UnansweredChanges;
@@ -402,10 +403,10 @@ public record RegisterSession(
                       .file
                       .whyBehind()
                       .map(why -> " It could not catch up: " + why)
-                      .orElse("")));
+                      .orElseGet(() -> new BoardOnlyChanges(register, states).advice())));
     } else if (register.journal().followed() > 0) {
       warn.accept(
-          "%s was an old copy in an earlier release. It took %d changes of code from the board, and may lack corrections."
+          "%s was once an old copy. It took %d changes of code from the board, and may lack corrections."
               .formatted(turns.path, register.journal().followed()));
     }
     return new View(states, lost, time, states.closed() || time.hasEnded());

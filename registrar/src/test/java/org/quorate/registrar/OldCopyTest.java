@@ -17,19 +17,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.registrar.changes.Amender;
 import org.quorate.registrar.changes.Amender.Action;
+import org.quorate.registrar.changes.Corrector;
 import org.quorate.registrar.search.Likeness;
 import org.quorate.registrar.store.Database;
 import org.quorate.registrar.store.Register;
 import org.quorate.registrar.store.RegisterTables;
+import org.quorate.registrar.store.RegisterTurns;
 
 /** Any copy of the register, however old, goes on from where the newest stood. */
 class OldCopyTest {
@@ -186,30 +188,84 @@ class OldCopyTest {
     assertRefused("roll repost", () -> roll.amend(Action.REPLACE, id("M2")));
     roll.repost(1);
 
-    assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
+    roll.amend(Action.REPLACE, M1);
+    assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
     assertRefused("--another-person", () -> roll.amend(Action.ADD, newcomer("N1")));
     roll.amend(Action.REPLACE, id("M2"));
 
-    assertEquals(3, roll.handed.stream().map(Amender.NewCode::code).distinct().count());
+    assertEquals(4, roll.handed.stream().map(Amender.NewCode::code).distinct().count());
     assertEquals(OpenRoll.hex(roll.board.entries()), OpenRoll.hex(roll.stored()));
     try (SharedRegister desk = new SharedRegister(roll.desk(1))) {
       desk.refresh();
       assertTrue(desk.isOldCopy());
-      assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
+      assertEquals(Optional.of(CodeState.NOT_VOTED), desk.stateOf(roll.member("M1")));
     }
   }
 
-  @Test
-  @KnownBug(id = "B2011", failsWith = "her new code can still vote")
-  void aCodeThatOnlyTheBoardKnowsOfCanBeRevoked() throws IOException {
-    roll.amend(Action.REPLACE, M1);
+  private void loseHerDiskAndTheJournal() throws IOException {
     loseHerDisk();
     roll.emptyAuthorities();
     roll.repost(1);
+  }
+
+  /** B2011. */
+  @Test
+  void aCodeThatOnlyTheBoardKnowsOfCanBeRevoked() throws IOException {
+    roll.amend(Action.REPLACE, M1);
+    roll.amend(Action.REPLACE, M1);
+    loseHerDiskAndTheJournal();
 
     roll.amend(Action.REVOKE, M1);
 
     assertFalse(
-        roll.board.canVote(roll.handed.getFirst().holder().index()), "her new code can still vote");
+        roll.board.canVote(roll.handed.getLast().holder().index()), "her new code can still vote");
+    assertEquals(OpenRoll.hex(roll.board.entries()), OpenRoll.hex(roll.stored()));
+  }
+
+  /** B2011. */
+  @Test
+  void aLateMemberWhomOnlyTheBoardKnowsOfCanBeNamed() throws IOException {
+    roll.amend(Action.ADD, newcomer("N1"));
+    roll.amend(Action.REPLACE, id("N1"));
+    int hers = roll.handed.getLast().holder().index();
+    roll.amend(Action.REPLACE, M1);
+    int anothers = roll.handed.getLast().holder().index();
+    roll.amend(Action.REVOKE, id("M2"));
+    loseHerDiskAndTheJournal();
+    assertHolds("where N is " + hers + ".", roll.notes);
+    assertFalse(roll.member("M2").hasCode());
+
+    Corrector corrector = new Corrector(roll.desk(1), null);
+    for (int wrong : List.of(anothers, roll.handed.getFirst().holder().index(), 0, 1 << 30)) {
+      assertRefused("not the present code", () -> corrector.run(newcomer("N1"), wrong));
+    }
+    assertRefused("has another code", () -> corrector.run(id("M3"), hers));
+    assertRefused("is for", () -> corrector.run(id("N1").with(Map.of("Branch", "South")), hers));
+    for (int run = 0; run < 2; run++) {
+      assertEquals(hers, corrector.run(id("N1"), hers).getFirst().index());
+    }
+
+    loseHerDisk();
+    roll.amend(Action.REPLACE, id("N1"));
+    assertFalse(roll.board.canVote(hers));
+    assertTrue(roll.board.canVote(roll.handed.getLast().holder().index()));
+    assertEquals("North", roll.member("N1").details().get("Branch"));
+    assertEquals(OpenRoll.hex(roll.board.entries()), OpenRoll.hex(roll.stored()));
+  }
+
+  @Test
+  void untilARepostOnARunningBoardSheGetsNoFurtherChange() throws IOException {
+    roll.amend(Action.REPLACE, M1);
+    loseHerDisk();
+    roll.emptyAuthorities();
+    try (RegisterTurns turns = roll.desk(1).turns()) {
+      turns.openToRefill(Set.of()).close();
+    }
+    assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
+    assertHolds("`quorate roll repost` finds", roll.notes);
+    try (SharedRegister desk = new SharedRegister(roll.desk(1))) {
+      desk.refresh();
+      assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
+    }
   }
 }

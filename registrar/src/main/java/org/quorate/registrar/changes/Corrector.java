@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.base.SecretDraft;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.election.DisplayText;
 import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
@@ -71,6 +72,17 @@ public record Corrector(RegisterSession desk, @Nullable Path codes) {
   /** Returns her as she now is. */
   public List<MemberRow> run(MemberRow member) throws IOException {
     return desk.using(register -> run(register, List.of(member)));
+  }
+
+  /** The same for a late member whom the journal has lost, and who holds this spare. */
+  public List<MemberRow> run(MemberRow member, int spare) throws IOException {
+    Require.that(codes == null, "give --codes in another run than --spare.");
+    return desk.amending(
+        register -> {
+          CredentialStates states = desk.catchUp(register).states();
+          new BoardOnlyChanges(register, states).name(member, spare);
+          return run(register, List.of(member));
+        });
   }
 
   public List<MemberRow> run(MemberList list) throws IOException {

@@ -15,6 +15,8 @@ import org.quorate.boardclient.orders.LostAmendments;
 import org.quorate.boardclient.orders.LostAmendments.Chain;
 import org.quorate.boardclient.orders.LostAmendments.Fate;
 import org.quorate.boardclient.reading.CredentialStates;
+import org.quorate.election.DisplayText;
+import org.quorate.memberlist.Problems;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.registrar.MemberRow;
 import org.quorate.registrar.RegisterSession;
@@ -36,7 +38,7 @@ public record RollRecovery(RegisterSession desk) {
 
   /**
    * Fills the authorities that lack the journal, and posts the changes that a running board has
-   * lost.
+   * lost. It also takes in the {@link BoardOnlyChanges}.
    *
    * @param otherPeople the ids of added members who are not those whose revoked codes have voted
    * @param without the numbers of the authorities that need not answer
@@ -51,6 +53,13 @@ public record RollRecovery(RegisterSession desk) {
       return new Reposted(false, 0, 0);
     }
     RegisterSession.View view = desk.catchUp(register);
+    Problems followed = new Problems();
+    for (MemberRow member : new BoardOnlyChanges(register, view.states()).follow()) {
+      followed.add(
+          DisplayText.quoted(member.id())
+              + " had a change of code that the journal had lost. It is now taken from the board.");
+    }
+    followed.lines().forEach(desk.warn());
     LostAmendments lost = view.lost().amendments();
     List<Chain> open = new ArrayList<>(lost.with(Fate.DUE));
     open.addAll(lost.with(Fate.IN_DOUBT));

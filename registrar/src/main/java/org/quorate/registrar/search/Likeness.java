@@ -25,8 +25,8 @@ import org.quorate.registrar.issue.AddressCheck;
 
 /**
  * Finds the member whom a newcomer may be: one with a like id, or with her name and her e-mail or
- * postal address. Someone with a {@link NameForms like name} alone may be she too, at a new address, and so may someone
- * with her address alone, under a new name.
+ * postal address. Someone with a {@link NameForms like name} alone may be she too, at a new
+ * address, and so may someone with her address alone, under a new name.
  */
 public final class Likeness {
   /** A common name has thousands. The latest are shown, so one who was just added always is. */

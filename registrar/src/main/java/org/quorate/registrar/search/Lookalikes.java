@@ -33,14 +33,18 @@ public record Lookalikes(Register register) {
                         .withId(register.journal().idToBe(change.holder().id()))));
   }
 
-  /** The same, with those who have only a like name, or only an address, of one of these newcomers. */
+  /**
+   * The same, with those who have only a like name, or only an address, of one of these newcomers.
+   */
   public Likeness likenessForNewcomers(List<MemberRow> newcomers) throws IOException {
     List<MemberRow> others = new ArrayList<>();
     Set<String> searched = new HashSet<>();
     Set<String> names = new HashSet<>();
     for (MemberRow newcomer : newcomers) {
       if (names.add(newcomer.name())) {
-        register.withNameLike(newcomer.name()).stream().filter(MemberRow::hasCode).forEach(others::add);
+        register.withNameLike(newcomer.name()).stream()
+            .filter(MemberRow::hasCode)
+            .forEach(others::add);
       }
       for (String query : queriesFor(newcomer)) {
         if (searched.add(query)) {
@@ -79,8 +83,7 @@ public record Lookalikes(Register register) {
   private static List<String> queriesFor(MemberRow newcomer) {
     Stream<String> streets =
         newcomer.details().streets().filter(street -> street.chars().anyMatch(Character::isDigit));
-    return Stream.concat(Stream.of(AddressCheck.plain(newcomer.email())), streets)
-        .toList();
+    return Stream.concat(Stream.of(AddressCheck.plain(newcomer.email())), streets).toList();
   }
 
   /** A member with a code whose id is like this one. */

@@ -18,8 +18,26 @@ import org.quorate.memberlist.Spellings;
 public final class NameForms {
   private static final Set<String> TITLES =
       Set.of(
-          "mr", "mrs", "ms", "miss", "mx", "dr", "prof", "professor", "rev", "sir", "dame", "jr",
-          "sr", "herr", "frau", "mme", "mlle", "sra", "srta", "dra");
+          "mr",
+          "mrs",
+          "ms",
+          "miss",
+          "mx",
+          "dr",
+          "prof",
+          "professor",
+          "rev",
+          "sir",
+          "dame",
+          "jr",
+          "sr",
+          "herr",
+          "frau",
+          "mme",
+          "mlle",
+          "sra",
+          "srta",
+          "dra");
 
   private static final String SHORTER = "shorter ";
   private static final int MOST_LEFT_OUT = 2;
@@ -87,7 +105,8 @@ public final class NameForms {
         || meet(shorter, other.whole, NameForms::areOne)
         || meet(whole, other.whole, NameForms::areOne)
         // Only the names as they were typed still tell ü from u.
-        || (meet(whole, other.whole, NameForms::haveOneKey) && Spellings.areOneName(name, otherName));
+        || (meet(whole, other.whole, NameForms::haveOneKey)
+            && Spellings.areOneName(name, otherName));
   }
 
   private static boolean meet(

@@ -31,7 +31,7 @@ import org.quorate.tlog.Sha256;
  * <p>A change of code is "promised", gets its {@link #ENTRY}, and is then posted. It ends as
  * "refused", or as "held" by the log. Its code then goes through "handing" to {@link #SENT}. A
  * member has at most one pending change, and a spare is promised to at most one. Only earlier
- * releases wrote "followed", "recalled" and "copied".
+ * releases wrote "recalled" and "copied".
  */
 public final class ChangeJournal {
   /** Its fields are the new id, and then those of a change. */

@@ -463,6 +463,24 @@ public final class Register implements AutoCloseable {
         });
   }
 
+  /**
+   * Records her amendment, which the board has and the journal had lost. Returns her at her new
+   * code.
+   */
+  public MemberRow follow(MemberRow member, Amendment step) throws IOException {
+    boolean isPlaced = !member.hasCode() || moves(new Change(member, step.activate()));
+    MemberRow placed = isPlaced ? member.placedAt(step.activate(), banding) : member;
+    List<Change> change = List.of(new Change(placed, step.activate()));
+    file.atOnce(
+        () -> {
+          refused(journal().pending(member.id()).stream().toList());
+          append(ChangeJournal.CANCELLING, step.cancels() ? change : List.of());
+          append("followed", change);
+          erase(List.of(member.index(), step.activate()));
+        });
+    return placed.at(step.activate());
+  }
+
   /** Stores these whole entries, so that they may be posted in this order. */
   public void willPost(List<byte[]> entries) throws IOException {
     file.atOnce(

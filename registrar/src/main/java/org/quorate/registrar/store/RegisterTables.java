@@ -32,8 +32,8 @@ public final class RegisterTables implements AutoCloseable {
   static final int VERSION = 6;
 
   /**
-   * It has no transactions, and no index of names. An election of version 1 or 2 keeps it, so that release 0.6.0 can still
-   * finish the voting.
+   * It has no transactions, and no index of names. An election of version 1 or 2 keeps it, so that
+   * release 0.6.0 can still finish the voting.
    */
   public static final int UNSTORED_VERSION = 5;
 
@@ -261,7 +261,8 @@ public final class RegisterTables implements AutoCloseable {
           places.getFirst());
       database.run("UPDATE terms SET tokens = ? WHERE rowid = ?", row.tokens, places.getFirst());
       if (hasNames) {
-        database.run("UPDATE names SET tokens = ? WHERE rowid = ?", row.nameTokens, places.getFirst());
+        database.run(
+            "UPDATE names SET tokens = ? WHERE rowid = ?", row.nameTokens, places.getFirst());
       }
     }
   }
