@@ -77,4 +77,4 @@ The method is as above, after 100 searches to warm up. The first three rows give
 | The guard, for a street | 2.5 | 16 | 20 | 59 |
 
 So 0.6.0's speed was not won back, and the guard now costs about 50 ms for each newcomer. We did not profile its tail, nor measure 4.2 million members or a register with a passphrase.
-A term in the index for each name's `Spellings.key` would make the guard one look-up, and end most of [B2053](bugs/B2053.md). It is the change to make when the index is next built again.
+A term in the index for each name's `Spellings.key` would make the guard one look-up, and end most of [B2053](bugs/B2053.md). That was [the next step](#an-index-of-names).

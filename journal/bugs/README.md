@@ -638,7 +638,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
 | [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |
 | [B2010](B2010.md) | `roll backup` replaces a backup that has other changes | fixed |
-| [B2011](B2011.md) | A code that only the board knows of cannot be revoked | open |
+| [B2011](B2011.md) | A code that only the board knows of cannot be revoked | fixed |
 | [B2040](B2040.md) | The desk deletes the only copy of codes that were never sent | fixed |
 | [B2041](B2041.md) | Reminders go to members with no code, and a second one goes to nobody | fixed |
 | [B2042](B2042.md) | The desk's log is untrue | fixed |
@@ -652,7 +652,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2050](B2050.md) | A quota that ends with the desk's notice leaves one member without a code | open |
 | [B2051](B2051.md) | Mail and the desk leave an old election's files unreadable for 0.6.0 | fixed |
 | [B2052](B2052.md) | A name with ue for ü, or with two marks or spaces left out, gets a second code | fixed |
-| [B2053](B2053.md) | A name that differs by more than its spelling, at a new address, gets a second code | open |
+| [B2053](B2053.md) | A name that differs by more than its spelling, at a new address, gets a second code | fixed |
 | [B2054](B2054.md) | A server that calls every mailbox full changes an address unannounced | fixed |
 | [B2055](B2055.md) | A correction gives a member another member's address with no doubt | fixed |
 | [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
