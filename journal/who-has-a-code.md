@@ -78,3 +78,48 @@ The method is as above, after 100 searches to warm up. The first three rows give
 
 So 0.6.0's speed was not won back, and the guard now costs about 50 ms for each newcomer. We did not profile its tail, nor measure 4.2 million members or a register with a passphrase.
 A term in the index for each name's `Spellings.key` would make the guard one look-up, and end most of [B2053](bugs/B2053.md). That was [the next step](#an-index-of-names).
+
+## An index of names
+
+A title, a middle name or a slip still gave a second code, and so did a third change in one word ([B2053](bugs/B2053.md)).
+
+| option | why not, or why |
+|---|---|
+| Allow a third cut, and ask for each pair of words and each slip | It needs no new format. But it only moves the edge, and each question walks the list of a common first name. Not built. |
+| Put the names' terms into the index of words | Every row of that index would be written again, in a second copy of the file. Not built. |
+| Index each name with each letter left out | A slip is then found in any script, with few questions. But a member has a dozen more terms, which in a locked register show which names are close. Not built. |
+| **A second index, of each name's sorted letters** | Chosen. The migration only adds to the file, in the transaction that it already had. |
+
+Sorted letters are the same however a name is cut, marked or ordered. A name has one term, and a few more if it has a title or a third word. A slip takes one letter out or puts one in, so the guard asks for about 250 terms in one question. Each candidate is then checked.
+
+The register had names alone, drawn by their frequencies in the United States' census of 1990, and one in five had a middle name. It had no passphrase. The 1,000 newcomers were strangers from the same draw, so every doubt is a false one.
+Times are of one thread's CPU on a busy machine, from one run, and 300 names were asked the earlier way.
+
+| members | before, p50 and p99, ms | now | migration, s | strangers doubted before | now | of the rise, by a slip alone |
+|---|---|---|---|---|---|---|
+| 10,000 | 5.3 and 16 | 1.4 and 2.7 | 0.3 | 1.2% | 4.3% | 1.0 |
+| 500,000 | 15 and 49 | 14 and 21 | 6.6 | 21% | 40% | 7.0 |
+| 4,200,000 | 49 and 228 | 23 and 44 | 50 | 40% | 69% | 11 |
+
+At 4.2 million the file grew by 21 bytes a member.
+
+**On a very large roll a name is weak evidence, and this makes it weaker.** Two thirds of the rise is a middle name that one row has and another lacks, which is the very case to catch. We kept it, since a second code is a wrong result and a doubt is not.
+So that a clerk can tell them apart, those with her id or address are named first, then her namesakes, and the command says "nearly the name" of the rest. Where only like names were found, the median was three.
+Two ways to doubt less were not built. Passing over a slip between two common words would miss `Jon` for `John`. Passing over a name with many matches would miss most people who have a common one.
+
+A clerk's search by name still asks for each spelling, so its 6 ms have not changed.
+
+## Codes that are owed
+
+If the mail server took the notice and not the code, someone had to send it again ([B2050](bugs/B2050.md)).
+
+| option | why not, or why |
+|---|---|
+| Mail the code first, and revoke afterwards | It alone closes the gap. It needs a new state in the journal, and mails a dead code whenever the board refuses. Not built. |
+| Keep the desk's queue of tries in its own file | A new format, a second owner of the fact, and lost with the disk. Not built. |
+| Send every code that is held | That includes those of a command that was killed, which the registrar may mean for a letter. Not built. |
+| **Send those whose last line is `returned`** | Chosen. The journal has that already, so any copy of the register knows them. |
+
+A message that is offered and not taken costs two transactions, and the authorities' room is bounded. So the desk has one pace for all: it stops at the first such message, doubles its wait up to ten minutes, and begins with the next member. A spent quota then costs at most 288 transactions a day, however many wait.
+
+A code that may have gone is not repeated, since it may be in a mailbox that she no longer has. Nor is one whose change a kill cut short. Her page names both.

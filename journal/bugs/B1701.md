@@ -9,4 +9,4 @@ State: fixed
 - **Test:** `UnknownMembersTest`.
 - **Cost:** One option. A request could have told the second registrar, but nothing goes from her to the first.
 
-After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went. If the journal is lost together with her file, the fault is back: see [B2011](B2011.md).
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went. For a journal that is lost together with her file, see [B2011](B2011.md).

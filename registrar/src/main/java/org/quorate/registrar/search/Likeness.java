@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.election.DisplayText;
@@ -74,13 +75,13 @@ public final class Likeness {
   public List<MemberRow> othersWhoMayBe(MemberRow newcomer) {
     Map<String, MemberRow> others = new LinkedHashMap<>();
     othersLike(newcomer).forEach(one -> others.put(one.id(), one));
-    Consumer<Stream<MemberRow>> show =
+    UnaryOperator<Stream<MemberRow>> firstNew =
         some ->
             some.filter(one -> !one.id().equals(newcomer.id()) && !others.containsKey(one.id()))
                 .distinct()
-                .limit(NAMESAKES_SHOWN)
-                .toList()
-                .forEach(one -> others.put(one.id(), one));
+                .limit(NAMESAKES_SHOWN);
+    Consumer<Stream<MemberRow>> show =
+        some -> firstNew.apply(some).toList().forEach(one -> others.put(one.id(), one));
     for (String address : addressesOf(newcomer)) {
       show.accept(
           latestWith(address)
@@ -89,8 +90,8 @@ public final class Likeness {
     NameForms name = new NameForms(newcomer.name());
     List<MemberRow> namesakes =
         name.sought().stream()
-            .flatMap(term -> latestWith("name " + term))
-            .filter(one -> name.isLike(one.name()))
+            .map(term -> latestWith("name " + term).filter(one -> name.isLike(one.name())))
+            .flatMap(firstNew)
             .toList();
     show.accept(namesakes.stream().filter(one -> haveOneName(one, newcomer)));
     show.accept(namesakes.stream().filter(one -> !haveOneName(one, newcomer)));
@@ -98,8 +99,8 @@ public final class Likeness {
   }
 
   private Stream<MemberRow> latestWith(String key) {
-    return Stream.ofNullable(byNameOrAddress.get(key))
-        .flatMap(members -> members.sequencedValues().reversed().stream());
+    SequencedMap<String, MemberRow> members = byNameOrAddress.get(key);
+    return members == null ? Stream.empty() : members.sequencedValues().reversed().stream();
   }
 
   static boolean haveOneName(MemberRow one, MemberRow other) {
