@@ -114,6 +114,7 @@ class FrozenDeskTest {
           List.copyOf(found.values()));
       assertEquals(
           manifest("shed").definition().spares() - 1, register.unsentSpares().cardinality());
+      assertEquals("4", register.withNameLike("Dr Zoe 4").getFirst().id());
     }
   }
 

@@ -39,7 +39,7 @@ public final class RegisterFiles {
   public static boolean hasEarlierFormat(Path path) throws IOException {
     return isText(path)
         || (isRegister(path)
-            && ByteBuffer.wrap(start(path)).getInt(VERSION_AT) < RegisterTables.VERSION);
+            && ByteBuffer.wrap(start(path)).getInt(VERSION_AT) <= RegisterTables.UNSTORED_VERSION);
   }
 
   static boolean isText(Path path) throws IOException {

@@ -29,7 +29,10 @@ public final class RegisterTables implements AutoCloseable {
   /** "QReg", as SQLite's application id. */
   static final int APPLICATION = 0x51526567;
 
-  static final int VERSION = 6;
+  static final int VERSION = 7;
+
+  /** It has no index of names. */
+  private static final int NAMELESS_VERSION = 6;
 
   /**
    * It has no transactions, and no index of names. An election of version 1 or 2 keeps it, so that
@@ -93,7 +96,7 @@ public final class RegisterTables implements AutoCloseable {
     this.key = key;
     this.head = opened(head);
     headings = RegisterFormat.columns(this.head).others();
-    hasNames = hasTransactions();
+    hasNames = database.number("PRAGMA user_version") == VERSION;
   }
 
   /** Makes the tables of format 5 in an empty database. */
@@ -141,6 +144,11 @@ public final class RegisterTables implements AutoCloseable {
   /** Takes a register of format 5 to the current one. Call it in a transaction. */
   public void addTransactions() throws IOException {
     database.run(TransactionRows.SCHEMA);
+    addNames();
+  }
+
+  /** The same for format 6. */
+  void addNames() throws IOException {
     database.run(INDEX.formatted("names"));
     database.each(
         "SELECT place, line FROM members ORDER BY place",
@@ -153,7 +161,11 @@ public final class RegisterTables implements AutoCloseable {
   }
 
   boolean hasTransactions() throws IOException {
-    return database.number("PRAGMA user_version") == VERSION;
+    return database.number("PRAGMA user_version") >= NAMELESS_VERSION;
+  }
+
+  boolean hasNames() {
+    return hasNames;
   }
 
   boolean isUnkeyed() throws IOException {
@@ -189,7 +201,9 @@ public final class RegisterTables implements AutoCloseable {
       database.each(
           "SELECT crc, line, keys FROM head UNION ALL SELECT crc, line, x'' FROM spares"
               + " UNION ALL SELECT crc, line, x'' FROM members UNION ALL SELECT crc, line, x'' FROM journal"
-              + (version == VERSION ? " UNION ALL SELECT crc, bytes, x'' FROM transactions" : ""),
+              + (version >= NAMELESS_VERSION
+                  ? " UNION ALL SELECT crc, bytes, x'' FROM transactions"
+                  : ""),
           row -> {
             sound[0] = row.getInt(1) == (crc(row.getBytes(2)) ^ crc(row.getBytes(3)));
             return sound[0];

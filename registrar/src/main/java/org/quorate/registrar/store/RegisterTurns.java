@@ -242,6 +242,8 @@ public final class RegisterTurns implements AutoCloseable {
           EarlierBackup.upgrade(
               path, new RegisterTurn(lock, tables, replay(tables), tables.spares()));
           migrated = true;
+        } else if (keepsJournal() && !tables.hasNames()) {
+          tables.database.transaction(tables::addNames);
         }
       }
       if (migrated) {
