@@ -34,6 +34,20 @@ Each change was timed by itself, once, on five cores:
 
 The largest users of CPU that are left are the release's check (1,400 s, most of it a drill), `spoiled.test.ts` (1,300 s) and the lint (660 s).
 
+## A cheaper compiler
+
+With the standing service and the control room the suite took 17.5 to 18.2 minutes. A test's JVM needs the optimising compiler, but not its best work. So tests and the lint now get the load generators' options, which inline less.
+Each figure is the user CPU of one run, in seconds, on two cores of a Xeon with AVX-512.
+
+| job | as before | inlining less | that, and a later start for all but the vector kernels | no optimising compiler |
+|---|---|---|---|---|
+| `ClosingTest` and `NewUserTest` | 91 | 64 | 77 | |
+| `BoothTest` and `CounterTest` | 91 | 64 | 61 | |
+| `ScenarioTest` | 85 | 63 | | |
+| The lint | 555 | 431 | | 432, and 26 s longer by the clock |
+
+We had expected Maven's start to matter, and it takes 3 s of a job. A class archive would save a command 0.6 s of 2.1, and was not built. The second verifier's time is its library's arithmetic.
+
 ## Priorities
 
 The cores are nearly always full, so each queue has a priority.

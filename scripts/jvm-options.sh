@@ -7,10 +7,13 @@ readonly JAVA_ALWAYS=(-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -XX:+UseCompa
 readonly JAVA_EARLY_KERNELS=(-XX:CompileCommand=quiet
   '-XX:CompileCommand=CompileThresholdScaling,org.quorate.group.Vector*::*,0.02')
 
-# A load generator plays only some thousands of voters, so it compiles early and cheaply.
+# For a JVM that lives some minutes, compiling is much of its CPU. See journal/test-schedule.md.
+readonly JAVA_CHEAP_COMPILER=(-XX:FreqInlineSize=60 -XX:MaxInlineLevel=5 -XX:InlineSmallCode=400
+  -XX:LoopOptsCount=5 -XX:-UseSuperWord)
+
+# A load generator plays only some thousands of voters, so it compiles early too.
 # See journal/a-voter-for-a-millisecond.md.
-readonly JAVA_SHORT_LIFE=(-XX:CompileThresholdScaling=0.1 -XX:FreqInlineSize=60 -XX:MaxInlineLevel=5
-  -XX:InlineSmallCode=400 -XX:LoopOptsCount=5 -XX:-UseSuperWord)
+readonly JAVA_SHORT_LIFE=(-XX:CompileThresholdScaling=0.1 "${JAVA_CHEAP_COMPILER[@]}")
 
 # What in JAVA_OPTS replaces the launcher's choice.
 readonly OWN_COLLECTOR='-XX:\+Use[A-Za-z0-9]+GC' OWN_HEAP='-Xm[xsn]|RAM|HeapSize'

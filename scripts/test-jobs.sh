@@ -77,18 +77,20 @@ lint_java() (
   copy=$(mktemp -d)
   trap 'rm -rf "$copy"' EXIT
   cp -R --parents mvnw .mvn pom.xml ./*/pom.xml ./*/src web/*/static "$copy"
-  home=$copy MAVEN_OPTS="${MAVEN_OPTS:-} -XX:+UseParallelGC" maven -ntp -T1C --fail-at-end verify -DskipTests | sed "s|$copy/||g"
+  home=$copy MAVEN_OPTS="${MAVEN_OPTS:-} -XX:+UseParallelGC -XX:ParallelGCThreads=4 ${JAVA_CHEAP_COMPILER[*]}" \
+    maven -ntp -T1C --fail-at-end verify -DskipTests | sed "s|$copy/||g"
 )
 
 # Writes no class, so that jobs need not wait for each other. The compile phase does nothing here,
 # but Maven finds a module's classes only after it. A simulator's cases run side by side.
 run_classes() {
+  local compiler="${JAVA_CHEAP_COMPILER[*]}"
   local IFS=, option=-Djunit.jupiter.execution.parallel side_by_side=()
   [[ -z ${CLOCKLESS:-} ]] || side_by_side=("$option.enabled=true" "$option.mode.default=concurrent"
     "$option.mode.classes.default=same_thread" "$option.config.strategy=fixed" "$option.config.fixed.parallelism=4")
   MAVEN_OPTS="${MAVEN_OPTS:-} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx512m" \
     maven -o -ntp -pl "$1" -am compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip \
-    -DtempDir="surefire-$$" -Dtest="${*:2}" ${side_by_side[@]+"${side_by_side[@]}"}
+    -DtempDir="surefire-$$" -Dtest.options="$compiler" -Dtest="${*:2}" ${side_by_side[@]+"${side_by_side[@]}"}
 }
 
 # Each file has a process of its own in any case. It prints each one's time as Surefire does.
