@@ -97,6 +97,35 @@ These ran on four cores of a machine that was overloaded by other work, at 12 me
 
 Nothing has been measured at the peak rate, or on many machines.
 
+## Sealers that disagree
+
+On 221 cores, [sites that restarted in turn](where-the-time-goes.md#at-the-targets-size) cost a p99 of 5.1 s, in lines and at sealers. `tight-restarts` plays those faults in virtual time, and gave up to 5.3 s.
+Its slowest members had not waited for a cold sealer. They had their masks from a warm one, and then asked up to four helpers for the last.
+
+A cold authority was between 0.5 and 1 s behind. Servers that had had a line excused it, and a sealer with none gave up. She needs four witnesses, and there were none to find ([B2821](bugs/B2821.md)).
+Each helper costs a handshake and a fetch, mostly at the cold servers, which keeps their lines up. [We had seen this gap](lights.md#short-freezes) in short freezes, where it was not the main cause.
+
+**A sealer that lacks witnesses now waits as long as the most patient honest one would.** These are of `quorate crowd --small`, with seeds 1 to 4. No real process has shown the loop or the gain.
+
+| | before | after |
+|---|---|---|
+| `tight-restarts`: p99 of the worst 5 s, ms | 2,252; 1,049; 3,753; 5,311 | 1,067; 1,043; 1,080; 1,041 |
+| Its longest wait, s | 6.6; 3.2; 8.0; 10.0 | 3.2; 3.2; 3.3; 3.2 |
+| Its fetches for 1,000 ballots | 50; 29; 98; 114 | 2; 5; 3; 3 |
+| `far-three-slow-950`: p99 of the worst 5 s, ms | 26,286; 972; 968; 16,585 | 2,506; 972; 968; 2,409 |
+| Its handshakes for a ballot | 1.89; 1.23; 1.22; 2.16 | 1.23; 1.23; 1.22; 1.23 |
+| `far-rolling-restarts`: p99 of the worst 5 s, ms | 1,619; 1,466; 939; 1,032 | the same |
+
+The last makes few fetches, and did not change. Its slowest members wait in the lines of cold servers.
+
+| it waits longer for | why not, or why |
+|---|---|
+| Any authority that is not yet named | The same gain in the restarts. But one whose link to this sealer is dead would cost 1.25 s, and not 0.5 |
+| One that answers any frame | The same gain. But one that answers only probes would cost as much, which a test forbids |
+| **One that has also given a note in the last second** | Chosen |
+
+**What it costs,** by argument: a liar that gives its notes 1.2 s late to three sealers, and on time to the rest, now delays their opens by that much. Before, it cost 0.5 s and a helper, unless the sealer had had a line. A member who reviews does not notice.
+
 ## Smaller choices
 
 - **A failed trial is held against an authority for a minute,** and its notes are kept back. Were that absolute, a liar that had been mended and three outages in the same minute would stop all casting. So such notes are delivered when no others can come.

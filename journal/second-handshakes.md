@@ -16,6 +16,28 @@ These are the servers that a member tried after Cast, from every 20th attempt.
 
 The drill's own plan adds about 0.06: repeats go to a replica, and one member in 32 compares heads. Of the 540,000 hellos, 197,000 were said on arrival in the first minute, while the lights were quiet. About 330,000 were never answered, as when another server has answered first.
 
+## Hellos on arrival
+
+On 221 cores a visit made 1.72 connections, and members said 1.76 million hellos ([B2820](bugs/B2820.md)).
+A hello on arrival tells her at once whether her code has voted. It also spares a hasty member two round trips, and costs no handshake, as long as the server keeps her connection. A server keeps readers in a quarter of its files, and 430 a second who read for 25 s need twice that.
+
+The simulator showed it with seven servers of four cores at a fifth of their capacity, and sockets for about half of the readers. Cells are of seeds 1 and 2.
+
+| quiet means | handshakes a ballot, calm | with three sites paused | the hasty's worst p99 when calm, ms | everyone's, as the three fail |
+|---|---|---|---|---|
+| Under a third of the cores | 1.79; 1.79 | 1.79; 1.78 | 751; 730 | 1,006; 1,012 |
+| **And at most 30 callers a second** | 1.00; 1.00 | 1.14; 1.14 | 799; 769 | 1,013; 1,008 |
+
+So the hellos cost handshakes, but did not set the p99 of a failure. Real machines have not run the change.
+A member who greets calls twice, so seven servers stay quiet up to about 100 members a second. At that rate each can keep every reader's connection for five minutes. Up to twice that rate the lights take turns, and some members greet.
+
+| weighed, not built | why |
+|---|---|
+| A smaller share of the cores, as when a half became a third | Any share is passed by an authority that leaves more slack |
+| Hellos only if the roll is small | A large election would lose the early look-up for all of its calm days |
+| Counting sessions, and not callers | A crowd's hellos come a whole reading before its sessions |
+| One flag for both of its uses | Peers took *quiet* to mean that a server holds nobody back. With the stricter flag, the call after an outage would move at four times the clock at most. So peers now read a header, `idle` |
+
 ## The herd
 
 The simulator's servers were equal, and it gave 1.12 handshakes in such an overload. With speeds that differ by up to 40% and drift, and pauses of tens of ms, it gave 1.67.
@@ -83,6 +105,14 @@ Anyone may use that name, so the second to fourth rows would let cheats take oth
 At first such an open was acked as it joined the line. Hasty members then stayed at a slow server, and `LingeringTest` failed. It is now acked with its seat. The figures here are from before that.
 In bursts of 1.2, 3 and 10 times capacity the backlog's mean rate did not change, and its worst 5 s fell by two points at most.
 
+## No line forms for want of seats
+
+On 221 cores, the slowest 1% of the 5 s in which three sites failed waited 560 ms at home and 568 in a line, though servers had CPU to spare. **Our guess was too few seats. The simulator does not bear that out.**
+With three sites paused at 20 to 40% of capacity, its p99 was 1.00 to 1.03 s whatever the load. With few hasty members and a stall of the board for 700 ms it was 1,120 ms, and with no limit on seats 1,128. In `tight-uneven`, whose slowest servers are full, no limit made it 2,225 ms against 1,329.
+
+Of 14 members traced in the run with the stall, none waited for a seat at a live server, or at home. Most had lost their sealer: 164 ms for its ack, 190 to greet another, and the rest at the board.
+A drill counts all of a new connection's first request as *a line*, and all time with no request out as *home*. So both include the generator's own delay, and three generators were behind in that run. That is our guess for the rest, and it is not measured.
+
 ## On real processes
 
 These are of commit 2facb65b on 32 virtual cores that ran nothing else. That build has other changes too, and no older build ran beside it. Every promise held.
@@ -98,6 +128,32 @@ In `far-sites-short` most of the slowest were hasty. They spent about 320 ms on 
 
 In the simulator, a burst of ten times capacity gives about 80% of capacity for its first 10 s, and then 90 to 99%. A member who casts as she comes allows a new connection 280 ms, and the lights need 2 s to show a line.
 So the first wave makes two tries each, and Chromium finishes both handshakes. Allowing more would cost every hasty member that time when her sealer is dead. We left it.
+
+These are percent of capacity in the first three 5 s of that burst, from seed 1. None of them reaches 90% at once, so none was kept.
+
+| | first | second | third |
+|---|---|---|---|
+| As it is | 73 | 83 | 91 |
+| Accepting a connection costs nothing | 76 | 86 | 92 |
+| She allows her first try 2 s, and so makes no second | 78 | 100 | 99 |
+| Seats for 0.6 s of work, and not 1 s | 80 | 85 | 82 |
+
+So the second tries are the dip after the first 5 s. Before that, we take it to be the work in hand, which grows by most of a second and gives no receipt yet.
+With `rig-3x`'s arrivals the first 5 s give 60% and the next 82%. The real rig's 39% is reckoned from its last 20 s, when its rate has risen by half or more, most likely by compiling.
+
+## A crowd with no lights
+
+`quorate drill independent overload` gives its members no lights, and its receipts fell to a third after 40 s ([B2740](bugs/B2740.md)).
+The simulator shows the same, with seven servers that can serve 131 a second, and 4,500 or 7,500 members who cast within 3 s. Cells are of those two crowds, with seed 1.
+
+| | connections a ballot | handshakes | worst 5 s from 30 to 50 s into it, of capacity | longest wait, s |
+|---|---|---|---|---|
+| With lights, and 50 more members a second | 1.2; 1.5 | 1.2; 1.2 | 83%; 62% | 41; 73 |
+| With none | 6.4; 9.4 | 4.0; 5.1 | 7%; 0% | 59; 109 |
+| With none, and the newest go first once the oldest has waited 10 s | | 2.7; 3.2 | 33%; 22% | 56; 95 |
+
+With no lights she takes a place at one more server after 0.7, 2.5, 7, 18 and 30 s. One place serves her, and Chromium finishes the handshakes of the others. Those come to the heads of the lines together.
+Serving the newest first was not kept. It gains little, and with lights it cost order: 94% were served in fair time at ten times capacity, against 100%. Fewer tries would make [B2220](bugs/B2220.md) worse.
 
 ## A starved cold start
 

@@ -9,7 +9,7 @@ State: open
 - **Test:** `LevelReceiptsTest.aLastingOverloadIssuesEachMaskOnceAndKeepsReceiptsLevel`, with cases in `RelayTest` and `RoundsTest`.
 - **What remains:** Receipts dip while a line first fills, in simulation to 70% of what a short line gives. `LevelReceiptsTest.receiptsStayLevelFromTheFirstSecondsOfABurst` is expected to fail.
   On separate machines they [still fell by a fifth](../masks-ordered-twice.md#what-it-does-not-explain) as the crowd outside grew, which no test covers.
-- **Under [the new front door](../front-door.md):** the simulated dip is to 81% in the first 5 s, and 89% in the next.
+- **Under [the new front door](../front-door.md):** the simulated dip is to 81% in the first 5 s, and 89% in the next. [What it is made of](../second-handshakes.md#the-dip-at-a-bursts-start).
 
 ## A shorter line, or one that fills more slowly
 

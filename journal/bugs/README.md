@@ -723,3 +723,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2740](B2740.md) | A crowd at starved authorities clears more slowly than on 0.6.0 | open |
 | [B2761](B2761.md) | On full links, a board that has crashed can fail to order anything more | open |
 | [B2810](B2810.md) | A node runs at half speed while ZGC first fills its heap | fixed |
+| [B2820](B2820.md) | Servers with slack asked every reader for a hello at the peak | fixed |
+| [B2821](B2821.md) | A slow authority that only some sealers excused sent a crowd to helpers | fixed |
