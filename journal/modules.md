@@ -170,4 +170,4 @@ A new feature is counted by whole files. Its lines in shared files count with th
 
 Only `consensus` and `tlog` did not grow. The most code came in what was `organiser` (1,927 lines), `replica` (930), `net` (887), `group` (810) and what was `client` (804).
 The guess was wrong because each new design does more than the one that it replaced: lights and a guard against floods, and a replicated journal. The old formats' readers stay too.
-A search for names that occur only once in the product found four dead methods, of 25 lines. The duplicate finder's longest pairs are declarations, unrolled arithmetic and tests' set-ups.
+A search for names that occur only once in the product found three dead methods, of 18 lines. The duplicate finder's longest pairs are declarations, unrolled arithmetic and tests' set-ups.

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -95,8 +96,19 @@ class FrozenDeskTest {
 
   @Test
   void theRegisterHasEveryChange() throws IOException {
-    try (Register register =
-        OpenRoll.offline(in("shed", "roll.secret"), manifest("shed"), _ -> {}).open()) {
+    assertHasEveryChange(in("shed", "roll.secret"), manifest("shed"));
+  }
+
+  @Test
+  void soHasOneOfFormat6() throws IOException {
+    Path frozen = Path.of("../testdata/register-format-6");
+    Path copy = Files.copy(frozen.resolve("roll.secret"), dir.resolve("format-6.secret"));
+    Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rw-------"));
+    assertHasEveryChange(copy, ElectionFolder.readManifest(frozen));
+  }
+
+  private static void assertHasEveryChange(Path secret, Manifest manifest) throws IOException {
+    try (Register register = OpenRoll.offline(secret, manifest, _ -> {}).open()) {
       Map<String, String> found = new TreeMap<>();
       register.forEachMember(
           one -> {
@@ -112,8 +124,7 @@ class FrozenDeskTest {
               "Zoë 5 member5@example.org first",
               "Zoë 6 member6@example.org revoked"),
           List.copyOf(found.values()));
-      assertEquals(
-          manifest("shed").definition().spares() - 1, register.unsentSpares().cardinality());
+      assertEquals(manifest.definition().spares() - 1, register.unsentSpares().cardinality());
       assertEquals("4", register.withNameLike("Dr Zoe 4").getFirst().id());
     }
   }
