@@ -77,6 +77,16 @@ public final class Batcher<I, O> implements AutoCloseable {
     }
   }
 
+  /** How long the oldest item that no thread has taken has waited. */
+  public Duration lag() {
+    lock.lock();
+    try {
+      return Duration.ofNanos(queue.isEmpty() ? 0 : System.nanoTime() - queue.element().queuedAt());
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Refuses new items. Those already accepted are still done. */
   @Override
   public void close() {

@@ -24,6 +24,7 @@ final class Backlogs {
 
   /** A crowd comes while the authorities share one core. All must get their receipts so. */
   static void overload(LiveElection e) throws Exception {
+    Runnable crowd = e.voters.largeRush(CROWD, RUSH);
     e.awaitMinimumTurnout();
     // Newcomers wait for handshakes, so it takes others, greeted before, to make a line at the
     // gate.
@@ -32,7 +33,7 @@ final class Backlogs {
     Thread.sleep(10_000);
     starve(e.authorities());
     go.countDown();
-    e.voters.rush(CROWD, RUSH);
+    crowd.run();
     awaitLine(e);
     Thread.sleep(RUSH);
     e.awaitVoters(LAST_ANSWER);

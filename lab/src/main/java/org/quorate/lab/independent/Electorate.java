@@ -1,11 +1,12 @@
 package org.quorate.lab.independent;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.stream.Collectors.toMap;
 import static org.quorate.lab.independent.Recording.Outcome.ALREADY_VOTED;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,10 +48,12 @@ final class Electorate implements AutoCloseable {
   private static final int BOOTHS = 4;
   private static final byte[] NONE = {};
 
+  private final Manifest manifest;
   private final Recording recording;
   private final HttpNetwork network;
   private final VotingClient client;
   private final List<VotingClient> booths = new ArrayList<>();
+  private final List<Neighbours> neighbours = new ArrayList<>();
   private final Queue<Holder> waiting = new ConcurrentLinkedQueue<>();
   private final ExecutorService visits = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService door = Executors.newSingleThreadScheduledExecutor();
@@ -60,6 +63,7 @@ final class Electorate implements AutoCloseable {
   private volatile boolean arriving;
 
   Electorate(Manifest manifest, Map<String, String> codes, HttpNetwork network, Recording seen) {
+    this.manifest = manifest;
     this.network = network;
     recording = seen;
     client = new VotingClient(manifest, new RecordedNetwork(network, seen), 3);
@@ -95,6 +99,28 @@ final class Electorate implements AutoCloseable {
     }
   }
 
+  /**
+   * Gets a rush ready that needs more files than this process has, and returns what starts it. Each
+   * of its processes counts as one visit.
+   */
+  Runnable largeRush(int count, Duration within) throws IOException {
+    int first = neighbours.size();
+    for (int left = count, parts = Math.ceilDiv(count, Neighbours.MOST); parts > 0; parts--) {
+      Map<String, String> codes =
+          reserve(left / parts).stream()
+              .collect(toMap(Holder::person, her -> her.code.code(manifest)));
+      left -= codes.size();
+      neighbours.add(
+          new Neighbours(
+              new Neighbours.Part(recording.manifest, recording.paper, codes, within.toMillis())));
+    }
+    List<Neighbours> these = List.copyOf(neighbours.subList(first, neighbours.size()));
+    for (Neighbours some : these) {
+      some.awaitReady();
+    }
+    return () -> these.forEach(some -> visit(() -> some.rush(recording, failures)));
+  }
+
   /** Members who will not arrive by themselves. */
   List<Holder> reserve(int count) {
     return Stream.generate(waiting::remove).limit(count).toList();
@@ -104,7 +130,7 @@ final class Electorate implements AutoCloseable {
     return inside.get();
   }
 
-  Collection<Throwable> failures() {
+  Queue<Throwable> failures() {
     return failures;
   }
 
@@ -291,6 +317,7 @@ final class Electorate implements AutoCloseable {
   @Override
   public void close() {
     door.close();
+    neighbours.forEach(Neighbours::stop);
     visits.shutdownNow();
     visits.close();
     client.close();

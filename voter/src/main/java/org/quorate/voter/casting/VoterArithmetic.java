@@ -165,6 +165,10 @@ final class VoterArithmetic implements AutoCloseable {
     return voter.begin(key, sealer, choices);
   }
 
+  Duration lag() {
+    return Collections.max(List.of(forWaiters.lag(), forReaders.lag()));
+  }
+
   @Override
   public void close() {
     forWaiters.close();

@@ -206,6 +206,11 @@ public final class VotingClient implements AutoCloseable {
     return parts.totals().snapshot();
   }
 
+  /** For load generators: how long the oldest step that awaits an arithmetic thread has waited. */
+  public Duration arithmeticLag() {
+    return parts.common().curve().lag();
+  }
+
   /** Conflicting certified heads found so far among those that this client has been shown. */
   public List<ForkEvidence> forks() {
     return parts.common().forks().evidence();

@@ -2,30 +2,13 @@ package org.quorate.lab.drill.load;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.quorate.lab.drill.LoadClock;
-import org.quorate.net.Network;
 
 /**
  * How far a generator is behind its schedule. It times what voters do by the clock: coming,
- * reviewing and pressing Cast. A loop serves those timers last, so nothing else is later.
+ * reviewing and pressing Cast. Those wait for all other work, so nothing else is later.
  */
 final class Lateness {
-  private final LoadClock clock;
   private final List<Integer> mostMs = new ArrayList<>();
-
-  Lateness(LoadClock clock) {
-    this.clock = clock;
-  }
-
-  /** Runs the task on that network's loop at this microsecond of the load, or as soon as it can. */
-  void runAt(long micros, Network loop, Runnable task) {
-    loop.after(
-        clock.until(micros),
-        () -> {
-          note(micros, clock.millis());
-          task.run();
-        });
-  }
 
   /** What was due then is only done now. It was late in each second between the two. */
   synchronized void note(long dueMicros, int nowMs) {

@@ -79,6 +79,10 @@ public final class LoadGenerator implements Load {
   private final VotingClient client;
   private final OpenDevice standIn;
   private final List<Network> booths;
+
+  /** One network on each loop, real and lean. */
+  private final List<Network> loops = new ArrayList<>();
+
   private final long filesEach = GeneratorPool.filesEach();
   private final UsageMeter meter = new UsageMeter();
 
@@ -104,18 +108,21 @@ public final class LoadGenerator implements Load {
     this.shares = shares;
     int cores = Runtime.getRuntime().availableProcessors();
     arrivals = Schedule.draw(workload, share, shares);
-    network =
-        HttpNetwork.client(
-            atHome()
-                ? Math.clamp(
-                    (long) Math.ceil(peakPerS() * workload.realPart() / PER_S_FOR_A_REAL_LOOP),
-                    1,
-                    Math.min(cores, 16))
-                : Math.clamp(cores / 2, Math.min(2, cores), 16));
+    int realLoops =
+        atHome()
+            ? Math.clamp(
+                (long) Math.ceil(peakPerS() * workload.realPart() / PER_S_FOR_A_REAL_LOOP),
+                1,
+                Math.min(cores, 16))
+            : Math.clamp(cores / 2, Math.min(2, cores), 16);
+    network = HttpNetwork.client(realLoops);
     client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
     standIn = new OpenDevice(manifest);
-    int loops = Math.clamp((long) Math.ceil(peakPerS() / PER_S_FOR_A_LOOP), 1, cores);
-    lean = new LeanNetwork(loops, TURN, leanSockets());
+    int leanLoops = Math.clamp((long) Math.ceil(peakPerS() / PER_S_FOR_A_LOOP), 1, cores);
+    lean = new LeanNetwork(leanLoops, TURN, leanSockets());
+    // Each network deals its loops out in turn.
+    IntStream.range(0, realLoops).forEach(_ -> loops.add(network.withOwnConnections()));
+    IntStream.range(0, leanLoops).forEach(_ -> loops.add(lean.withOwnConnections(Duration.ZERO)));
     booths =
         IntStream.range(0, atHome() ? 0 : Schedule.booths(workload))
             .<Network>mapToObj(
@@ -168,14 +175,19 @@ public final class LoadGenerator implements Load {
       throws InterruptedException {
     clock.sleepUntil(-1);
     Shortages shortages = new Shortages(name(share));
+    Lateness lateness = new Lateness();
+    Pace pace = new Pace(clock, lateness, peakPerS());
     try (Background<Boolean> _ = new Background<>("shortages", shortages::watch);
         Background<Boolean> _ =
+            new Background<>("pace", () -> pace.keep(loops, client::arithmeticLag));
+        Background<Boolean> _ =
             new Background<>("warmed", () -> meter.markWarmed(clock, workload, this::sample))) {
-      return play(clock, say, shortages);
+      return play(clock, say, shortages, pace, lateness);
     }
   }
 
-  private LoadSummary.WithHistory play(LoadClock clock, Consumer<String> say, Shortages shortages)
+  private LoadSummary.WithHistory play(
+      LoadClock clock, Consumer<String> say, Shortages shortages, Pace pace, Lateness lateness)
       throws InterruptedException {
     long scheduled =
         arrivals.stream()
@@ -185,10 +197,8 @@ public final class LoadGenerator implements Load {
     HistoryRecorder recorder = new HistoryRecorder(manifest.policy(), clock, scheduled);
     recording = recorder;
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
-    Lateness lateness = new Lateness(clock);
     Visitors visitors =
-        new Visitors(
-            workload, manifest, credentials, registrar, arrivals, recorder, clock, lateness);
+        new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock, pace);
     StepTimes steps = new StepTimes(clock::millis);
     CachingHost host = new CachingHost(lights == null ? SiteLights.NONE : SiteLights.of(lights));
     VotingClient open = client.computingBy(standIn);
@@ -225,8 +235,10 @@ public final class LoadGenerator implements Load {
         say.accept("giving up on " + left + " attempts with no answer");
         break;
       }
-      List<Arrival> slice = queue.take(clock.millis() * 1000L, room(recorder, shortages));
-      send(slice, devices, visitors, lateness);
+      List<Arrival> slice =
+          queue.take(
+              Math.min(clock.millis() * 1000L, pace.reachMicros()), room(recorder, shortages));
+      send(slice, devices, visitors, pace);
       sentMs = slice.isEmpty() ? sentMs : clock.millis();
       ticker.tick();
       Thread.sleep(POLL);
@@ -263,10 +275,7 @@ public final class LoadGenerator implements Load {
 
   /** Each starts on her own loop when she is due. */
   private void send(
-      List<Arrival> slice,
-      Function<Arrival, Device> devices,
-      Visitors visitors,
-      Lateness lateness) {
+      List<Arrival> slice, Function<Arrival, Device> devices, Visitors visitors, Pace pace) {
     standIn.expect(
         slice.stream()
             .map(Arrival::member)
@@ -276,7 +285,7 @@ public final class LoadGenerator implements Load {
     for (Arrival arrival : slice) {
       Device device = devices.apply(arrival);
       coming.incrementAndGet();
-      lateness.runAt(
+      pace.runAt(
           arrival.atMicros(),
           device.network(),
           () -> {

@@ -122,7 +122,7 @@ public final class Posters implements Load {
     clock.sleepUntil(0);
     meter.add(sample());
     meter.loadBegins();
-    Lateness lateness = new Lateness(clock);
+    Lateness lateness = new Lateness();
     try (Background<Boolean> _ = new Background<>("shortages", shortages::watch)) {
       postAll(clock, recorder, lateness);
       Patience patience = Patience.of(workload, clock.millis());

@@ -2,16 +2,14 @@ package org.quorate.lab.drill.load;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.quorate.lab.drill.LoadClock;
 
 class LatenessTest {
 
   @Test
   void aStallShowsInEverySecondThatItLasted() {
-    Lateness lateness = new Lateness(new LoadClock(Instant.EPOCH));
+    Lateness lateness = new Lateness();
     lateness.note(100_000, 107);
     lateness.note(1_500_000, 3_200);
     lateness.note(3_100_000, 3_201);
