@@ -176,7 +176,9 @@ public final class LoadGenerator implements Load {
     clock.sleepUntil(-1);
     Shortages shortages = new Shortages(name(share));
     Lateness lateness = new Lateness();
-    Pace pace = new Pace(clock, lateness, peakPerS());
+    Pace pace =
+        new Pace(
+            clock, lateness, Math.max(0, clock.millis() * 1000L), peakPerS() * workload.realPart());
     try (Background<Boolean> _ = new Background<>("shortages", shortages::watch);
         Background<Boolean> _ =
             new Background<>("pace", () -> pace.keep(loops, client::arithmeticLag));

@@ -24,12 +24,13 @@ final class Pace {
   private static final long LEAST_STRIDE_MICROS = 100_000;
 
   /**
-   * A stride has so many voters at least, or a few would be late for the mere waking of threads.
+   * A stride has so many real voters at least, or a few would be late for the mere waking of
+   * threads. Lean ones do not count, since their loops finish old work first by themselves.
    */
   private static final int VOTERS_IN_A_STRIDE = 8;
 
   /** A thread that stands still for less than this holds up nobody on another. */
-  static final long LEAD_MICROS = 500_000;
+  private static final long LEAD_MICROS = 500_000;
 
   private record Step(long micros, long number, Network loop, Runnable task) {}
 
@@ -41,12 +42,12 @@ final class Pace {
   private long steps;
   private volatile long reachMicros;
 
-  /** It begins now, or at the load's start if that is later. */
-  Pace(LoadClock clock, Lateness lateness, double peakPerS) {
+  /** It begins at that microsecond of the load. So many real voters come a second at the peak. */
+  Pace(LoadClock clock, Lateness lateness, long fromMicros, double realPerS) {
     this.clock = clock;
     this.lateness = lateness;
-    strideMicros = Math.max(LEAST_STRIDE_MICROS, (int) (VOTERS_IN_A_STRIDE * 1e6 / peakPerS));
-    reachMicros = Math.max(0, clock.millis() * 1000L) + LEAD_MICROS;
+    strideMicros = Math.max(LEAST_STRIDE_MICROS, (int) (VOTERS_IN_A_STRIDE * 1e6 / realPerS));
+    reachMicros = fromMicros + LEAD_MICROS;
   }
 
   /** The microsecond of the load up to which the schedule may be played. */
