@@ -94,6 +94,7 @@ The median server used 2.1 of its 7 at the peak, so we take that to be the cause
 **Run I did not finish.** Six generators fell 21 to 146 s behind, and made 2.9 to 8.9 connections a visit. A seventh still had 14,000 voters waiting at 495 s, when the other 31 had ended. We then stopped the run, at about 2,046,000 receipts, so nothing was tallied or audited.
 With the six, the sample's p99 is 160 s. The other 25 were at most 1.3 s behind. Their figures are not those of a clean run: the servers gave about 8,100 receipts a second from 103 to 249 s, and also bore the seven's spare connections. Two of the seven shared machines with the lights.
 Since the machines started, hosts had taken 8 to 32% of the seven's cores, and 1 to 14% of the others'. Three of the seven were H's late ones. So 32 generators of four cores were too few for this workload on these machines.
+The workload has a lie, so all its voters were real, though we took them for lean at the time. [B2830](bugs/B2830.md) has the collapse and its cure.
 
 The 25's worst 5 s began at 167 s. Sites were then killed in turn, 8 s apart, while one authority lied, and the p99 of each 5 s from 160 to 195 s was over 2 s. Most of that time went in lines and at sealers, and servers logged that they were short of CPU.
 

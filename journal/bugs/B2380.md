@@ -29,5 +29,5 @@ The changes were not measured apart, and the fix has not run on many machines.
 
 ## What remains
 
-A generator's real voters share Netty's loops, which have no such order. In the table they make the same needless tries, and they finished in every run.
+A generator's real voters share Netty's loops, which have no such order. In the table they make the same needless tries, and they finished in every run. [B2830](B2830.md) mends that.
 A member's device serves her alone, so other voters cannot delay its timers. The rules in `voter.visit` are unchanged.

@@ -721,4 +721,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2702](B2702.md) | One host's refusal makes the organiser withdraw a signed vote | fixed |
 | [B2760](B2760.md) | A network that closes during a task leaves its sockets open | fixed |
 | [B2740](B2740.md) | A crowd at starved authorities clears more slowly than on 0.6.0 | open |
+| [B2830](B2830.md) | A load generator whose real voters outrun its CPU collapses | fixed |
 | [B2761](B2761.md) | On full links, a board that has crashed can fail to order anything more | open |
