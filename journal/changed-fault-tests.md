@@ -206,3 +206,12 @@ These verdicts are model-reviewed, by reading. The reviewing model made none of 
 
 The new tests were read for races and draws. `StandingDeskTest` withdrew a request while hosts might still be making keys, and a busy host would have failed it. It now presses again, as the page tells an officer to.
 It also stopped the desk as soon as a page showed an extension, which is before the desk stores it. It now waits for that.
+
+## With the fixes of B2011 and B2050
+
+The model that changed these wrote the rows. No other has reviewed them yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `OldCopyTest.ifTheJournalIsLostTooNoSpareGoesOutTwiceAndNobodyIsAddedUnawares` | After `repost` her code is replaced, where that was refused | It had asserted [B2011](bugs/B2011.md). The faults are the same, and her lost code must now be revoked. The refusal and the state "not known" are in `untilARepostOnARunningBoardSheGetsNoFurtherChange`. |
+| `MailTroubleTest.aDeferredLinkAndADeferredCodeAreSentAgainAndSheIsTold` | It starts the desk's watch | That now sends the code again, in place of the members' pages. The faults and the assertions are the same. |
