@@ -204,6 +204,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [sites-fail-on-many-machines](sites-fail-on-many-machines.md) | Who waits when far sites fail at the peak, and what bounds each miss |
 | [cheaper-generators](cheaper-generators.md) | What a played voter costs, and how long a drill holds its machines |
 | [doubling-under-load](doubling-under-load.md) | Added servers take their share, but cold ones make members wait |
+| [0.7.0-against-0.6.0](0.7.0-against-0.6.0.md) | Each timed run of release 0.7.0's builds in turn with 0.6.0 |
 | [earlier-figures](earlier-figures.md) | Figures of earlier releases that were not measured again |
 | [a-thousand-machines](a-thousand-machines.md) | Whether eight times the small machines add up, and why a thousand were not run |
 | [thousand-machines-again](thousand-machines-again.md) | What small machines carry with the new front door, the board at 30,000 a second, 500 machines at 15,000, and what grows with the machines |

@@ -1,8 +1,195 @@
 # Figures of earlier releases and builds
 
-[Performance](../docs/performance.md) has the current figures, and describes the machines. These have not been measured again, and each heading names its release.
+[Performance](../docs/performance.md) has the current figures, and says what a wait and warmed CPU are. Each heading here names its release.
+*One machine* had 32 virtual cores of an AMD EPYC with AVX-512, on a shared host, unless the text says otherwise. *The fleet* is that page's separate machines.
 A wait is given as p50 / p99 in ms. In 0.4.0's runs on the fleet every JVM started cold, and the same machines' speed moved by up to a third between runs.
 Those ran on commits shortly before 0.4.0, the last of which changed only [her budget](her-budget.md).
+
+## The peak on many machines (0.6.0)
+
+`kestrel-sites-fail`: members at home cast 9,000 ballots a second, with round trips of 60 ms that the drill plays. One site is cut off for 25 s, and later three. Each column is one run on the fleet with AVX-512 and `--warm-up`, and every promise held in each.
+The 128 cores are the servers of `kestrel-evening.hosts`, and the 221 those of `kestrel-sites-fail.hosts`. Generators were short of CPU for some seconds, which counts as wait.
+The rows for faults count receipts only. No two columns shared machines. [The journal](sites-fail-on-many-machines.md#before-release-060) has the commits and what bounds each miss.
+
+| what | target | 0.6.0, 128 older cores | 0.6.0, 128 newer cores | 0.6.0, 221 older cores |
+|---|---|---|---|---|
+| Ballots | | 1,584,164 | 1,723,697 | 1,723,557 |
+| Healthy wait | 330 / 400 | 494 / 7,000, with the backlog after the faults | 381 / 620 | 366 / 735 |
+| One site cut off: p99 in the first 5 s, and afterwards | 500 | 1,135 and 1,206 | 799 and 728 | 899 and 745 |
+| Three cut off: the same | 1,000 | 27,463 and 41,143 | 1,955 and 1,371 | 1,272 and 846 |
+| p99 of the worst 5 s | 1 s | **52 s** | **2.0 s** | **1.3 s** |
+| Longest wait | 5 s | 61 s | 12.3 s | 3.3 s |
+| Cast over 2 s before the drill's close, and refused | | 124,940 | 0 | 0 |
+| Connections for a member, mean | | 2.9 | 1.3 | 1.3 |
+| Warmed CPU of authorities' servers, replicas and counters, ms | | 5.4, 2.2, 1.1 | 3.8, 1.7, 0.9 | 5.1, 2.2, 1.1 |
+| From the close to the tally | | 12 s | 2.9 s | 7.1 s |
+
+<img src="../docs/images/evening-0.6.0-221-cores.svg" alt="With 0.6.0 on 221 older cores the median stays near 0.4 s, and the p99 stays under 1.5 s while one site fails and then three">
+
+<img src="../docs/images/evening-0.6.0-128-cores.svg" alt="On 128 older cores the p99 rises to 45 s when three sites fail, and the backlog lasts until the close">
+
+A second run on 128 older cores also fell behind with three sites down, to about 5,100 receipts a second. Its report was not saved, so it has no waits and no verdict.
+Without AVX-512, an earlier build on 128 cores was full at 7,900 a second, before any fault.
+
+One smaller run, of an earlier build, had real delays of 60 ms, packets of 1,500 bytes, 0.1% loss and real partitions, with BBR. At 1,500 a second, with 226,414 ballots, a usual healthy second gave 345 / 490.
+With three sites cut off the worst 5 s gave 650 / 1,413, though there was CPU to spare. [The journal](sites-fail-on-many-machines.md#a-real-network) has its method.
+
+## Past capacity on the fleet (0.6.0)
+
+One run on the fleet's older processors, with 0.6.0's door, gave each authority one server of four cores. It was `kestrel-sites-fail` with no fault, 8 s of reading, and a rate that rose to 6,000 a second in 100 s and stayed there for 70 s.
+Receipts reached 4,475 a second, and then fell to 79% of that over the last 40 s, and 74% in the worst 5 s. The target is 90% ([B671](bugs/B671.md)).
+It took 516,387 ballots, and the drill's close refused 157,015 members who had cast over 2 s before.
+
+## Far sites fail, on one machine (0.6.0)
+
+`./quorate drill workloads/far-sites-fail.json --out far-run`, and then `scripts/show-drill far-run`, on 32 virtual cores of an AMD EPYC. Members at home cast 600 ballots a second, with round trips of 60 ms.
+One in 20 is *hasty*: she reviews for under a second. One site pauses for 15 s, and later three are cut off for 15 s. In each run one or two generators were short of CPU for 1 to 4 s.
+[The journal](version-3-against-0.5.0.md#sites-fail-60-ms-apart-the-later-changes) has the commit, and older commits' runs. Their longest waits do not compare with these, since [B682](bugs/B682.md) and [B683](bugs/B683.md) changed how drills measure them.
+
+| what | first run | second run | third run |
+|---|---|---|---|
+| Ballots | 59,374 | 59,383 | 59,367 |
+| Healthy wait | 336 / 615 | 333 / 597 | 345 / 633 |
+| One site paused: p99 in the first 5 s, and afterwards | 665 and 603 | 661 and 617 | 724 and 617 |
+| Three cut off: the same | 820 and 771 | 814 and 773 | 824 and 748 |
+| p99 of the worst 5 s: all, the hasty, the others | 839, 1,277, 790 | 827, 1,231, 784 | 884, 1,050, 808 |
+| Longest wait, without repeats and malformed ballots | 1.4 s | 1.3 s | 1.4 s |
+| Cast before the close, and refused; none over 2 s before | 19 | 10 | 26 |
+| Connections for a member: mean and most | 1.27 and 10 | 1.27 and 9 | 1.27 and 10 |
+| CPU of authorities and replicas, ms | 14.1, 13.0 | 13.5, 12.4 | 15.1, 14.3 |
+| Warmed CPU of authorities and replicas, ms | 12.8, 10.8 | 11.1, 9.2 | 12.5, 10.5 |
+| CPU seconds that the host took | 23 | 2 | 3 |
+
+The hasty set the healthy p99. In [three shorter runs with no fault](the-slowest-in-a-hundred.md#60-ms-apart), theirs was 674 to 696 ms, and the others waited 343 / 410, 337 / 393 and 333 / 387.
+
+## 0.6.0 against 0.5.0
+
+The two ran in turn, three times each, on 32 virtual cores of an AMD EPYC. Members at home cast 600 ballots a second, about 59,400 in a run. One site pauses for 15 s, and later three are cut off for 15 s.
+The rows for faults count members who cast once, to any answer. Generators were short of CPU for some seconds in all runs. [The journal](version-3-against-0.5.0.md#sites-fail-with-no-distance-for-the-release) has each run and the commits.
+
+```sh
+jq 'del(.round_trip_ms, .hasty_share) | .seed = 61' workloads/far-sites-fail.json > sites-fail.json
+./quorate drill sites-fail.json --out sites-run
+```
+
+| median, and range | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Healthy p50, ms | 48 (48 to 50) | 47 (46 to 52) |
+| Healthy p99, ms | 75 (73 to 90) | 75 (69 to 106) |
+| p99 while one site is paused, ms | 7,405 (7,155 to 7,496) | 357 (355 to 358) |
+| p99 while three are cut off, ms | 6,588 (6,481 to 6,758) | 428 (422 to 429) |
+| p99 of the worst 5 s, ms | 8,051 (7,797 to 8,060) | 477 (469 to 484) |
+| Longest wait, s | 9.1 (9.1 to 10.2) | 0.69 (0.69 to 0.77) |
+| Receipts in the worst second | 0 (0 to 1) | 509 (481 to 514) |
+| Slots that were not fresh, thousands | 36.2 (36.2 to 36.3) | 37.3 (37.1 to 37.4) |
+| CPU of authorities, ms | 11.9 (11.9 to 12.2) | 13.9 (13.3 to 14.7) |
+| CPU of replicas, ms | 11.8 (11.8 to 12.5) | 11.9 (11.3 to 12.6) |
+| Warmed CPU of authorities, ms | 11.0 (10.9 to 11.3) | 11.9 (11.7 to 12.4) |
+| Warmed CPU of replicas, ms | 10.6 (10.5 to 11.3) | 9.3 (9.0 to 9.6) |
+| From the close to the tally, s | 0.78 (0.71 to 0.82) | 1.07 (1.00 to 1.12) |
+| CPU seconds that the host took | 14 (5 to 16) | 51 (14 to 173) |
+
+The servers use 99% of 0.5.0's CPU when warmed, and 109% over the whole run. The targets were 60% and 75%. The healthy p99 [rises with what the host takes](the-slowest-in-a-hundred.md#with-no-distance).
+
+## Eight times the servers (before 0.6.0)
+
+On machines of one core, cold and with no distance, the rate rose until past capacity. `eight-times` has the larger's machines, and a similar workload. Each size ran once, on an earlier build, and [the journal](a-thousand-machines.md) has two more pairs on other builds.
+
+| servers and workers | ballots | rate up to which the p99 was under 1 s | receipts a second in the best 10 s | CPU of servers, workers and the rest at 56 a second for each server, ms |
+|---|---|---|---|---|
+| 7 and 10 | 72,402 | about 650 | 679 | 6.6, 4.9, 7.6 |
+| 56 and 80 | 525,805 | about 4,000 | 4,510 | 6.4, 8.4, 2.1 |
+
+That is 6.2 times the rate, where the target is 7.
+
+## Doubling under load (before 0.6.0)
+
+At 800 ballots a second from home, 60 ms apart, every organisation [added](../docs/addresses.md#adding-and-moving-processes) a server or a worker at the same moment. It [ran once](doubling-under-load.md) on the fleet, on an earlier build, with 130,831 ballots.
+
+| what | target | measured |
+|---|---|---|
+| The new servers' share, 10 to 15 s after the notices | half | 47% |
+| The new workers' share then, and 5 s later | half | 27% and 39% |
+| The p99 of each second | no longer | 0.5 to 0.9 s just before. **Over 1 s for 10 s, and up to 6.9 s.** The longest wait was 11.9 s |
+
+A new server gets its share while it is still compiling. So add machines before the peak.
+
+## Ten million ballots on a roll of 40 million (before 0.6.0)
+
+`forty-million` and its `.hosts` ran [once](forty-million.md#a-live-election), on newer processors: 10,092,406 ballots from booths at 16,000 a second, with no distance. It has four replicas of six workers each, and `QUORATE_NODE_OPTS` gave those heaps of 2,000 MiB.
+
+| what | target | measured |
+|---|---|---|
+| Healthy wait | | 146 / 286 |
+| A worker's peak resident memory | 4 GiB | 2.5 GiB at most |
+| A worker's data folder, without the roll's 1.2 GiB | 8 GiB | 7.1 GiB |
+| A whole replica is wiped in the last seconds of voting, and is ready again | | 66 s |
+| From the close to the tally | | 1.7 s |
+| Copying the record, and auditing it on six cores | | 158 s and 190 s |
+
+## Shards, the audit and set-up (0.6.0)
+
+| what | measured | method |
+|---|---|---|
+| Close to result after 25 s at 30,000 ballots a second | 7.0, 9.4 and 13.1 s. Five shards do not keep up with that rate | [`CounterBenchmark`](counting-at-scale.md#measured): a counter, five shards and two idle servers, each on one busy core, and a mock board |
+| An audit of 4.2 million ballots | 27.4, 29.9 and 30.0 s | `quorate audit` on a [`LargeRecord`](audit.md#in-parts) in the page cache; 32 idle cores without AVX-512 |
+| Set-up for 40 million: an authority; the organiser | 64 s; 33 s | [`scripts/measure-set-up`](forty-million.md#set-up), three busy cores and a heap of 8 GiB; one run |
+| The registrar's `check`, `publish` and `issue` | 72 s, 182 s and 1,026 s, which misses the aim of 10 minutes | the same. A heap of 2 GiB is too little |
+
+## The page on a slow phone (before 0.6.0)
+
+`npm run bench 3` in `web/page`, on four cores of a busy Xeon that also run all 17 nodes: Chromium with four times less CPU, a round trip of 150 ms and 1.6 Mbit/s.
+The ballot has 18 questions in 9 lanes. An earlier build ran three times, in turn with release 0.5.0 on version 2. Each figure is the middle one of the three medians, in ms, with 0.5.0's in brackets.
+
+| silent | link to questions | review to seal | Cast to receipt |
+|---|---|---|---|
+| Nothing | 2,031 (2,025) | 1,047 (1,152) | 682 (644) |
+| 1 authority | 2,157 (2,021) | 1,034 (1,117) | 585 (513) |
+| 3 authorities and 3 replicas | 1,895 (1,836) | 1,000 (1,134) | 793 (623) |
+
+One release's medians differed by up to 170 ms for the seal, and by up to 440 ms in the other two columns. The sealers already knew who was silent, so none lingered.
+
+## Prepared sessions (0.6.0)
+
+[Prepared sessions](../docs/spec/authority-api.md#prepared-sessions) move part of the seal to idle time, and save nothing. These are all servers' µs for a ballot of version 3 on one core of an AMD EPYC with AVX2 and no AVX-512, in batches of 18.
+They add up the medians of three runs of `StepBench 26 18 ABSENT`, from lab's test classes.
+
+| | none absent | three absent |
+|---|---|---|
+| Work that a stock moves | 428 | 448 |
+| Work at the peak, with a stock | 1,653 | 1,706 |
+| Work at the peak, with an empty stock | 2,081 | 2,154 |
+| Verifying once, in runs of 18 and of 3 | 151, 283 | 311, 477 |
+
+## The tally (0.6.0)
+
+`scripts/run-test-program TallyBenchmark 4200000 SECTIONS THREADS` times a counter's arithmetic from the close to the result, for 4.2 million ballots of 18 questions.
+It leaves out the network. The machine was busy, and has AVX-512.
+
+| sections | threads | a counter: median and worst of seven | an audit with no file `result`; one run | an audit with it; one run |
+|---|---|---|---|---|
+| 1 | 4 | 0.53 s, 0.72 s | 2.9 s | 0.10 s |
+| 1 | 1 | 1.43 s, 2.23 s | 9.7 s | 0.10 s |
+| 300 | 4 | 4.3 s, 4.8 s | 4.5 s | 1.1 s |
+
+A counter's table for the search takes 17 s of one core, spread over its first 70 s. One that has just started takes as long as that audit.
+
+## The help desk (before 0.6.0)
+
+The table is of an earlier format of the register, by `scripts/measure-desk 4200000`: a register with a passphrase, and 50 clerks who never pause. The clerks, the desk and seven nodes shared
+13 cores of a busy machine with the mail server, and nobody had voted. It is one run, from before each search waited for its line of the log to reach the disk, and before it tried a name's other spellings. So expect fewer searches a second, and by name far fewer.
+
+| | p99 in ms | how many a second |
+|---|---|---|
+| Search by id | 22 | 4,587 |
+| Search by name | 27 | 3,515 |
+| Search by e-mail address | 31 | 2,987 |
+| Search by street and town | 34 | 2,761 |
+| Open a member, replace her code and mail it | 3,179 | 144 |
+
+One `quorate roll lookup` takes 2 s, with starting and unlocking. `desk prepare` took 25 s on 3 cores to take that list of 417 MB over loopback and check it.
+
+With a passphrase the register of 4.2 million members is 1.4 GB. Changes wait only while `roll backup` copies the file. If that has no passphrase, the command then builds the encrypted copy anew. `roll issue` took 153 s on 3 cores of a busy machine. A new passphrase or a migration builds it again.
 
 ## 0.5.0 against 0.4.0
 

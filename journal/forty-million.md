@@ -62,7 +62,7 @@ Before the live election below, we extrapolated. From [4.2M](audit.md#in-parts),
 The figures above are of parts, or extrapolated. One machine has neither the disk nor the cores to cast 10M ballots.
 **In a live election of that size, do six workers for each replica stay within 4 GiB and 8 GiB, and how long do a rebuild, the tally and the audit take?** Four replicas and voters in booths are the smallest rig for that.
 
-It ran once, on 7191dd6e, and every promise held. [Performance](../docs/performance.md#ten-million-ballots-on-a-roll-of-40-million) has the figures.
+It ran once, on 7191dd6e, and every promise held. [Earlier figures](earlier-figures.md#ten-million-ballots-on-a-roll-of-40-million-before-060) has the figures.
 
 - The workers had three cores and 12 GiB, with the heap that a machine of 4 GiB would get. So the run shows what they use, and not how they fare with a small page cache.
 - Their own memory was 1.1 to 1.3 GiB, beside the mapped roll. The wiped replica's workers had 1.5 to 2.2 GiB after the rebuild.

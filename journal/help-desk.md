@@ -27,7 +27,7 @@ the second of two clerks is refused. A code is mailed outside the turn, and eras
 The register holds no sent code, so "Send my code again" must replace it. Asking only mails a link, or anyone could cancel a code. It is off by default, since it opens
 a public port on the registrar's machine. The portal is off too, since its operator could take votes. What either saves in calls was not measured.
 
-[Performance](../docs/performance.md#the-help-desk) has the figures. The likely cost of a new code is the
+[Earlier figures](earlier-figures.md#the-help-desk-before-060) has the figures. The likely cost of a new code is the
 turns, which do not overlap: each fetches the board's bitmaps and posts 32 amendments at a time. In 20 stack samples of `roll issue`, 12 were in SQLite's inserts, which now have a thread of their own. That gain was not measured.
 
 ## Search by street

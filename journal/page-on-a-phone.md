@@ -26,7 +26,7 @@ sealer. A timer that fires late now lets the queue drain first, and exchanges ar
 ## What made it quicker
 
 Medians of 3 runs with the worker slowed too, on a machine that other work kept at a load of 25 to 65, so
-only large differences mean anything. docs/performance.md has the current figures.
+only large differences mean anything. [Earlier figures](earlier-figures.md#the-page-on-a-slow-phone-before-060) has the last runs.
 
 | | link to questions, ms | Cast to receipt, ms | the same after the server closed her connection |
 |---|---|---|---|

@@ -168,7 +168,7 @@ Each run's question, written before it:
 - N: **does the sizing guide's largest row still hold?**
 - O: one machine's generators starve before its servers do. **Do receipts stay level past capacity now?** B's rig is the smallest that can tell.
 
-Each ran once, with `--warm-up`. K had counters added to the code. L to O ran at the same time, each on its own machines, and may have shared hosts. [Performance](../docs/performance.md#the-peak-on-many-machines) has the other figures of K, M, N and O.
+Each ran once, with `--warm-up`. K had counters added to the code. L to O ran at the same time, each on its own machines, and may have shared hosts. [Earlier figures](earlier-figures.md#the-peak-on-many-machines-060) has the other figures of K, M, N and O.
 
 | | J | K | L | M | N |
 |---|---|---|---|---|---|
