@@ -160,6 +160,25 @@ When all four servers were killed at 150 a second and started cold on their one 
 **Not explained.** One warm-up of the later build fell to 61 a second for 15 s at 150 offered, with 4.3 connections a member, and then recovered. Most were hellos. Two other warm-ups did not.
 A post whose ack is late brings three hellos while no wait is proven, which may feed itself near capacity. This rig also has exactly `t` servers, so one late light takes all lights away.
 
+### A flood, for the release
+
+The target is that members keep half of their rate under hellos from 100 addresses, at ten times capacity. These runs had three cores of a busy Intel Xeon with AVX-512, at `dc14a1fe`.
+
+```sh
+HELLOS=4000 scripts/own-network scripts/measure-door 2 0,1 warm:45x130 flood:40x250 full:15x500
+```
+
+*Capacity* is the mean rate in the backlog of `full`, from the same servers just afterwards. Receipts are for the flood's 30 s. Every member had her receipt in each run.
+
+| hellos a second | capacity | members a second | their receipts a second: mean; worst 5 s | p99 of the worst 5 s | connections a member |
+|---|---|---|---|---|---|
+| 3,000 | not measured | 150 | 149; 144 | 1.4 s | 1.06 |
+| 3,000 | 350 | 150 | 148; 113 | 3.0 s | 1.23 |
+| 3,000 | 350 | 250 | 233; 180 | 3.3 s | 1.26 |
+| **4,000** | 278 | 250 | **216; 190** | 8.6 s | 1.27 |
+
+**The target is met.** At 14 times capacity members kept 87% of their rate, and 76% in the worst 5 s. Each row is one run. The flood got 6,900 to 16,400 handshakes, for 90,000 or 120,000 hellos.
+
 ### `rig-3x` before the crowd's size
 
 This was one run on 32 cores, whose host took about 1.4 cores, seemingly of the servers' three. So capacity was 184 a second, and the burst was five times that. A ballot took 15.6 ms of the servers' CPU.

@@ -777,6 +777,25 @@ Compiling does not explain the gap, since it takes 26 to 29% of the authorities'
 By reading, `Dialer` gives that error when a crowd reaches its own limit on sockets, which would explain the equal peaks.
 Whether that causes the fall is not shown, since no run had a higher limit. Nor is it shown why the failed run, on a shared machine, was slower still.
 
+### `overload` with enough files
+
+With no lights a member may wait in seven lines, so 5,200 of them need more files than one process has. The crowd of 3,000 now has two processes of its own, which pass all that they see to the same judge.
+The nodes are watched from a thread of their own. On three cores the crowd had delayed those requests by up to 11 s, so the scenario never saw its line, and stopped. No count, time or limit has changed.
+
+One run had three cores of a busy Intel Xeon, with the steady arrivals cut from 80 to 35 a second to fit them. It passed, with 9,504 receipts, and used 89 of its 120 s. No process had more than 7,233 files.
+The members' processes were short of CPU, so they made fewer connections than on seven cores: about 15,000 at once. The log's size and one authority's `/metrics` were read about every 5 s.
+
+| seconds from the authorities' confining | ballots logged a second | that authority's handshakes a second | callers in its line at the start |
+|---|---|---|---|
+| 18 to 71 | 105 | 28 | 513 |
+| 81 to 104 | **7** | **62** | 1,489 |
+
+**So the fall is not the harness's.** Only 163 ballots were logged in the second span, so nearly all of that line was hellos that members had left. The authority made 3.9 handshakes for each of its seventh of the backlog's ballots.
+The scenario has not run with this harness on seven cores.
+
+**What failed.** With all nodes in one JVM on one core, 5,200 lean members with no lights cleared in 45 s, with 5.3 handshakes each. With that JVM stopped half of the time, receipts all but ceased, whether or not members closed what they left.
+Its nodes then shared one limit of 20,000 files, for over 30,000 connections, so those two runs say nothing of separate servers.
+
 ## Not covered
 
 By the first seven passes:

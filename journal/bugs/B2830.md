@@ -13,7 +13,7 @@ State: fixed
 
 ## Measured
 
-Seven authorities and four replicas ran warm in one JVM, on two cores of a busy AMD EPYC. One generator had a third core, and was told that it had four.
+Seven authorities and four replicas ran warm in one JVM, on two cores of a busy Intel Xeon with AVX-512. One generator had a third core, and was told that it had four.
 Voters were 60 ms away, read for 5 s, and had 18 questions. Three in ten were reloaders. From 15 s on, the generator was stopped for a part of every 100 ms, as `scripts/measure-starved` does.
 Each row is one run. The lights were often quiet, so many said hello, which takes a connection.
 
