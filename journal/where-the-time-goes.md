@@ -23,6 +23,14 @@ One machine of 32 cores is full at about 1,200 members a second, so it cannot sh
 In A to G the servers were those of `kestrel-evening.hosts`, with `--warm-up`. A and B had 50 generators of four cores, C to E had 40, on one set of machines, and F and G had 32. Three to ten machines ran a profiler.
 H and I ran in turn on the servers of `kestrel-sites-fail.hosts`, with `--warm-up`, 32 generators of four cores and no profiler. Each row is one run.
 
+## The release's runs
+
+Each question was written before its run.
+
+| run | question | workload |
+|---|---|---|
+| M | With the heap's growth, the hellos, the sealer's wait and the generators mended, is the p99 under 1 s in every 5 s on 221 cores, and no wait over 5 s? | `kestrel-sites-fail`, 40 generators |
+
 ## The table
 
 Run G: 1,725,924 ballots at up to 9,000 a second, 60 ms apart, on processors with AVX-512. Every promise held, and nobody who had cast in time was refused. `scripts/show-time` prints these figures.
