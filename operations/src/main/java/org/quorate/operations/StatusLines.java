@@ -41,12 +41,12 @@ record StatusLines(List<Node> authorities) {
 
   /** Long.MAX_VALUE if the line stands still. */
   private static long waitMs(LineStatus line) {
-    if (members(line) == 0) {
-      return 0;
+    if (line.quotedWaitMs() >= 0) {
+      return Math.min(line.quotedWaitMs(), Light.LONGEST);
     }
-    return line.quotedWaitMs() >= 0
-        ? Math.min(line.quotedWaitMs(), Light.LONGEST)
-        : line.longestWaitMs() < STANDS_STILL_AFTER.toMillis() ? 0 : Long.MAX_VALUE;
+    return line.longestWaitMs() < STANDS_STILL_AFTER.toMillis()
+        ? Math.max(0, line.longestWaitMs())
+        : Long.MAX_VALUE;
   }
 
   private long members() {
@@ -91,7 +91,8 @@ record StatusLines(List<Node> authorities) {
 
   LineForecast forecast(Definition definition, Instant deadline, Instant now) {
     LineStatus line = typical().orElse(LineStatus.NONE);
-    long wait = waitMs(line);
+    // In a crowd, one server's line is often empty for a moment while thousands wait at home.
+    long wait = members() == 0 ? 0 : waitMs(line);
     boolean standsStill = wait == Long.MAX_VALUE;
     long clearsIn = standsStill ? -1 : LineStatus.timeToServe(wait, line.load().growth());
     long left = Duration.between(now, deadline).toMillis();

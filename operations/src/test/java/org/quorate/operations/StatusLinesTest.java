@@ -144,6 +144,19 @@ class StatusLinesTest {
     assertFalse(table(ask(Duration.ofMinutes(10), EMPTY, EMPTY, EMPTY)).contains("waiting"));
   }
 
+  /** B2860. */
+  @Test
+  void aCrowdIsALineWhileMostServersHaveEmptiedTheirsOrHaveJustStalled() {
+    LineStatus atHome = new LineStatus(0, 40_000, 40_000, "", false, List.of(), List.of());
+    LineStatus stalled = new LineStatus(30, 3_000, -1, "board", false, List.of(), List.of());
+    Duration left = Duration.ofMinutes(10);
+    LineForecast line = ask(left, atHome, atHome, line(45_000, "cpu")).outlook().line();
+    assertEquals(LineForecast.Ending.BEFORE_DEADLINE, line.ending());
+    assertEquals(40_000, line.waitMs());
+    assertEquals(3_000, ask(left, stalled, stalled, EMPTY).outlook().line().waitMs());
+    assertEquals(0, ask(left, atHome, atHome, atHome).outlook().line().waitMs());
+  }
+
   @Test
   void itAdvisesAnExtensionWhenMostLinesWillOutlastTheDeadline() {
     LineStatus slow = line(300_000, "cpu");

@@ -99,9 +99,15 @@ public final class ControlView {
 
   private Map<String, String> forecast(LineForecast line, Instant deadline) {
     String text = say("line_" + line.ending().label(), length(line.clearsInMs()));
+    long waited = room.history.waitUpTo(now);
     boolean wouldOutlast = line.wouldOutlast(now, deadline, definition.grace());
     return switch (line.ending()) {
-      case NO_LINE -> line("news", text);
+      case NO_LINE ->
+          line.waiting() == 0 && waited < History.LONG_WAIT
+              ? line("news", text)
+              : line(
+                  waited < History.LONG_WAIT ? "news" : "warning",
+                  say("line_waited", length(waited)));
       case BEFORE_DEADLINE, IN_GRACE ->
           wouldOutlast
               ? line("problem", text + " " + say("line_would_outlast"))
@@ -184,12 +190,7 @@ public final class ControlView {
             chart(
                 "wait",
                 Chart.of(spans, from, to, (_, span) -> span.waitMs() / 1e3, 2),
-                length(
-                    spans.stream()
-                        .filter(span -> span.to() > to - LATELY / 2)
-                        .mapToLong(Span::waitMs)
-                        .max()
-                        .orElse(0)),
+                length(room.history.waitUpTo(Instant.ofEpochMilli(to))),
                 " s"),
             chart(
                 "line",

@@ -30,7 +30,7 @@ final class History implements AutoCloseable {
   /** A new watch gets so many looks to connect, in which silence may be its own fault. */
   private static final int FIRST_LOOKS = 10;
 
-  private static final long LONG_WAIT = 5_000;
+  static final long LONG_WAIT = 5_000;
   private static final int WORST_WAITS = 5;
 
   private final List<Span> spans = new ArrayList<>();
@@ -114,6 +114,11 @@ final class History implements AutoCloseable {
       recent.add(open);
     }
     return recent;
+  }
+
+  /** The longest wait in the 5 s before a time. It has those who wait at the board, too. */
+  long waitUpTo(Instant time) {
+    return since(time.toEpochMilli() - BUSY_SPAN).stream().mapToLong(Span::waitMs).max().orElse(0);
   }
 
   /** The desk's word on the time from the opening to the end of voting. */

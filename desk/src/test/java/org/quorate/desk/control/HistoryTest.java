@@ -72,6 +72,18 @@ class HistoryTest {
     }
   }
 
+  /** B2860. */
+  @Test
+  void membersWhoWaitAtTheBoardAreWaitingThoughNoServerHasALine() throws IOException {
+    try (History history = open()) {
+      receiptMs = 16_000;
+      watch(history, 10, 30, Service.VOTING, 20, 0);
+      assertEquals(16_000, history.waitUpTo(OPENS.plusSeconds(30)));
+      watch(history, 31, 45, Service.VOTING, 0, 0);
+      assertEquals(0, history.waitUpTo(OPENS.plusSeconds(45)));
+    }
+  }
+
   @Test
   void itTellsOutagesFromTimesThatItDidNotWatchAcrossARestart() throws IOException {
     try (History history = open()) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.election.AuthorityKeyring;
@@ -223,7 +224,11 @@ public final class LaterClose {
     } else if (reach.signers() >= threshold) {
       lines.add(
           "From %s the close may win, since the counters of authorities %s lack it. They learn it from yours, or when you run this again."
-              .formatted(text(graceEnds), reach.missed()));
+              .formatted(
+                  text(graceEnds),
+                  reach.missed().stream()
+                      .map(j -> j + " (" + definition.authority(j).name() + ")")
+                      .collect(Collectors.joining(", "))));
     }
     if (decisive > threshold && reach.signers() < decisive) {
       lines.add(
