@@ -175,7 +175,7 @@ final class HostCommand {
           leastThreshold == null
               ? Permission.Rule.among(self, listed)
               : new Permission.Rule(listed, leastThreshold);
-      return Optional.of(rule.requireAttainable(self));
+      return Optional.of(rule.requireAttainable(self, "--least-threshold"));
     }
   }
 

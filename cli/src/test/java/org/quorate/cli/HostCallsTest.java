@@ -86,6 +86,24 @@ class HostCallsTest {
     assertEquals(VoteFolder.State.RUNNING, at("North", vote).state());
   }
 
+  @Test
+  void theRecordsOfErasedVotesAreBoundedToo() throws Exception {
+    Vote old = all.vote("Old", 60);
+    old.ask(0);
+    all.stop(REPLICAS);
+    at("East", old).ending().orderErasing();
+    Files.write(old.folderAt("East").resolve("record"), new byte[2_000_000]);
+    all.setRule("East", "--most-votes=2", "--most-disk=1");
+    all.start(List.of("East"));
+    old.awaitState("East", "erased");
+    // Its folder says so a moment before the service knows.
+    all.stop(List.of("East"));
+    all.start(List.of("East"));
+    try (Federation.Asking asking = all.vote("Next", 60).beginAsking()) {
+      asking.await("erased votes fill her disk");
+    }
+  }
+
   /** B2702. Members may be voting at the others. */
   @Test
   void aHostThatDropsASignedVoteDoesNotMakeTheOrganiserWithdrawIt() throws Exception {

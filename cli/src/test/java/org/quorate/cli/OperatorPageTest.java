@@ -92,6 +92,7 @@ class OperatorPageTest {
     String partners = String.join("\r\n", all.lines.values());
     String refused = allow(partners, "");
     assertHolds("No vote could meet this rule", refused);
+    assertHolds("give a least threshold of 2", refused);
     assertHolds(all.lines.get("East"), refused);
     assertHolds("Partners, line 6", allow(partners + "\n</textarea>", "2"));
     assertFalse(all.at("North", 0, "status").contains("Kestrel"));

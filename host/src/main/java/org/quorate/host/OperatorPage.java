@@ -216,7 +216,7 @@ final class OperatorPage implements AutoCloseable {
             number(form, "disk"),
             partners.isEmpty()
                 ? Optional.empty()
-                : Optional.of(rule.requireAttainable(folder.self())));
+                : Optional.of(rule.requireAttainable(folder.self(), "a least threshold of")));
     folder.allow(permission);
     return List.of(permission.describe());
   }

@@ -181,7 +181,7 @@ record OperatorViews(StandingService service, String root, Function<VoteRequest,
           Html.of(
               """
               <section>%s<p>%s asks to move the close from %s to <strong>%s</strong>.</p>%s
-              <p>It takes effect once %s authorities approve. You cannot take your approval back.</p>
+              <p>It takes effect once %s authorities approve. You cannot take your approval back. If a partner does not answer, this page then takes about 40 s to load.</p>
               <form method="post" action="%s%s"><input type="hidden" name="closes" value="%s">
               <button name="do" value="extend">Approve the later close</button><button name="do" value="refuse" class="plain">Decline</button></form></section>
               """,

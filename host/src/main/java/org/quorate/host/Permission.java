@@ -61,8 +61,12 @@ public record Permission(
       return new Rule(partners, count(self, partners, Organisation::isAuthority) / 2 + 1);
     }
 
-    /** Refuses a rule that would agree to nothing, since its organisations are too few. */
-    public Rule requireAttainable(Organisation self) {
+    /**
+     * Refuses a rule that would agree to nothing, since its organisations are too few.
+     *
+     * @param setting how she gives a least threshold, up to its number
+     */
+    public Rule requireAttainable(Organisation self, String setting) {
       int authorities = count(self, partners, Organisation::isAuthority);
       int replicas = count(self, partners, Organisation::isReplica);
       int highest = authorities;
@@ -79,8 +83,8 @@ public record Permission(
                   replicas,
                   highest < 2
                       ? ""
-                      : ", or give --least-threshold %d if you accept that any %d authorities together could read ballots"
-                          .formatted(highest, highest)));
+                      : ", or give %s %d if you accept that any %d authorities together could read ballots"
+                          .formatted(setting, highest, highest)));
       return this;
     }
 
@@ -129,6 +133,13 @@ public record Permission(
         "it keeps a vote's secrets for up to " + mostDays + " days from the request.");
     Require.that(
         others < mostVotes, "it hosts up to " + mostVotes + " votes at once for this organiser.");
+  }
+
+  /** Erased votes take no place, so their records get as much disk again as all her places. */
+  void requireRoomBeside(long erasedBytes) {
+    Require.that(
+        erasedBytes / 1_000_000 < (long) mostVotes * mostDiskMb,
+        "the records of this organiser's erased votes fill her disk here. Its operator can delete some.");
   }
 
   /** Why the request needs the operator's own word. Empty if her rule agrees to it. */

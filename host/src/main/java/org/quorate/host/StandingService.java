@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -264,14 +265,21 @@ public final class StandingService implements AutoCloseable {
         request.organisations().contains(premises.folder().self()),
         "the request does not have this organisation's line.");
     Instant now = premises.now();
-    List<VoteFolder.State> hers =
-        votes.values().stream()
-            .filter(other -> other.request.organiser().key().equals(call.organiser()))
-            .map(HostedVote::state)
-            .filter(state -> state != VoteFolder.State.ERASED)
-            .toList();
+    List<VoteFolder.State> hers = new ArrayList<>();
+    long erasedBytes = 0;
+    for (var other : votes.entrySet()) {
+      if (other.getValue().request.organiser().key().equals(call.organiser())) {
+        VoteFolder.State state = other.getValue().state();
+        if (state == VoteFolder.State.ERASED) {
+          erasedBytes += premises.folder().vote(other.getKey()).bytes();
+        } else {
+          hers.add(state);
+        }
+      }
+    }
     long live = hers.stream().filter(VoteFolder.State::isLive).count();
     permission.requireWithin(request, live, now);
+    permission.requireRoomBeside(erasedBytes);
     Require.that(
         hers.size() - live < (long) DROPPED_PER_PLACE * permission.mostVotes(),
         "it keeps too many requests of this organiser that came to nothing.");
