@@ -378,6 +378,8 @@ class StandingDeskTest {
     all.at("West", 0, "allow", all.organiser);
     all.start(Federation.REPLICAS);
     Vote damaged = begin("Damaged");
+    assertFalse(officer.get(damaged.base + "/prepare/election").contains("not ready yet"));
+    assertHolds("not ready yet", damaged.press("election", "save_form"));
     Vote shed = begin("Shed").withMembers();
     shed.ask(600, "question1_text", "A shed?");
     shed.await("setup", "West<td lang=\"en\">waits for its operator");
@@ -405,7 +407,8 @@ class StandingDeskTest {
     Vote again = begin("Again", "members", shed.name);
     assertHolds("Dale", again.await("members", "20 members"));
     String copied = Files.readString(again.folder.resolve("members.list"));
-    assertHolds("007,Zoë O'Hara, 7,m7@example.org,Hill,", copied.replace("\"", ""));
+    assertHolds("007,m7@example.org,Hill,Zoë,O'Hara, 7,", copied.replace("\"", ""));
+    assertFalse(officer.page.contains("name 2"), officer.page);
     assertHolds("weight_column = 'votes'", Files.readString(again.folder.resolve("election.toml")));
     assertHolds("time_zone = 'UTC'", Files.readString(again.folder.resolve("election.toml")));
     officer.get("/organisations");

@@ -33,8 +33,11 @@ record ElectionFormPages(OrganiserSteps work) {
   void showForm(PageCall call, int status) throws IOException {
     String text = work.folder.text();
     ElectionForm form;
+    boolean isUntouched;
     try {
-      form = new ElectionForm(ElectionDraft.parse(work.folder.electionFile, text));
+      ElectionDraft draft = ElectionDraft.parse(work.folder.electionFile, text);
+      isUntouched = draft.asksNothingYet() && call.field("news").isEmpty();
+      form = new ElectionForm(draft);
     } catch (IllegalArgumentException notToml) {
       showText(call, status);
       return;
@@ -58,6 +61,9 @@ record ElectionFormPages(OrganiserSteps work) {
     }
     call.model.put("lists", lists);
     fill(call, form.contents());
+    if (isUntouched) {
+      call.model.put("fault", "");
+    }
     call.show(status, "prepare_election");
   }
 

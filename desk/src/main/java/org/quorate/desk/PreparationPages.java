@@ -261,6 +261,7 @@ final class PreparationPages {
     call.model.put("codesAreOut", folder.codesAreOut());
     call.model.put("electionId", folder.manifest().map(Manifest::idHex).orElse(""));
     call.model.put("hasClosed", hasClosed());
+    call.model.put("whyOver", call.words.get(knowsOfClose() ? "closed" : "deadline_passed"));
     call.model.put(
         "openingHasPassed", !folder.codesAreOut() && folder.opensBefore(clock.instant()));
     switch (page) {
@@ -357,12 +358,15 @@ final class PreparationPages {
     return voting.get().map(VotingState::deadline);
   }
 
-  /** The board's news of a close from here takes some seconds, and the nodes may be off since. */
+  /** A deadline that has passed counts, though it can be moved until the close is logged. */
   private boolean hasClosed() throws IOException {
-    return voting
-            .get()
-            .filter(now -> now.closed() || !clock.instant().isBefore(now.deadline()))
-            .isPresent()
+    return knowsOfClose() || deadline().filter(it -> !clock.instant().isBefore(it)).isPresent();
+  }
+
+  /** The board's news of a close from here takes some seconds, and the nodes may be off since. */
+  private boolean knowsOfClose() throws IOException {
+    return voting.get().filter(VotingState::closed).isPresent()
+        || folder.hasResult()
         || book.last(StaffStore.Act.PREPARE, StepViews.actionOf(Step.CLOSE_EARLY))
             .filter(line -> line.ending() == Ending.DONE)
             .isPresent();

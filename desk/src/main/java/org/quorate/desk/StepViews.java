@@ -115,7 +115,9 @@ record StepViews(OrganiserSteps work, StaffStore book, FormSeal seal) {
     if (running.isPresent()) {
       String place = pageOf(running.get());
       call.model.put("running", Map.of("page", place, "label", call.words.get(running.get())));
-      call.model.put("reloads", mayReload && !asks && place.equals(page));
+      // Those two pages have nothing else to show meanwhile.
+      boolean waits = place.equals(page) || page.equals("codes") || page.equals("result");
+      call.model.put("reloads", mayReload && !asks && waits);
     }
   }
 }

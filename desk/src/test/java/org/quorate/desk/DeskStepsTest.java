@@ -202,7 +202,9 @@ class DeskStepsTest {
     Files.createFile(at.office.resolve("officer.key"));
     assertHolds("close_early", at.organiser.get("/prepare/result"));
     at.deadline = at.roll.now;
-    assertHolds("Voting has closed", at.organiser.get("/prepare/result"));
+    // B2861. The board may be down, and she can still extend the vote.
+    assertHolds("you can ask for a later deadline", at.organiser.get("/prepare/result"));
+    assertFalse(at.organiser.page.contains("Voting has closed"), at.organiser.page);
     assertFalse(at.organiser.page.contains("close_early"));
     assertFalse(at.organiser.get(CODES).contains("send_reminders"));
   }

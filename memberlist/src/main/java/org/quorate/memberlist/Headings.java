@@ -25,7 +25,7 @@ public final class Headings {
               patterns("id|(voter|user|customer|account|employee|contact)(id|no|number)", "member")
                   .stream())
           .toList();
-  static final List<Pattern> NAME =
+  public static final List<Pattern> NAME =
       patterns("name|fullname|membername", "displayname|nom|nomcomplet|nombre|nome|naam|namn|enw");
   public static final List<Pattern> FIRST_NAME =
       patterns("(first|given|fore)names?|prenom|vorname|voornaam");

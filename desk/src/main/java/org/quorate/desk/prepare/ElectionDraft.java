@@ -191,6 +191,11 @@ public final class ElectionDraft {
     return notes;
   }
 
+  /** Whether its one question is still the empty one that it began with. */
+  public boolean asksNothingYet() {
+    return top.path("question").equals(blank().top.path("question"));
+  }
+
   public boolean invitesOfficer() {
     return top.path("invite_officer").asBoolean(false);
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
@@ -19,6 +20,7 @@ import org.quorate.memberlist.Headings;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.registrar.RegisterSession;
 import org.quorate.registrar.issue.CodesFile;
+import org.quorate.registrar.store.Register;
 import org.quorate.results.ElectionResult;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -148,6 +150,26 @@ public final class NextVote {
     return register;
   }
 
+  /** A column of whole names beside those parts would be kept as one more, in each copy. */
+  private static boolean partsSpellEveryName(Register members) throws IOException {
+    List<String> others = members.columns().others();
+    List<String> parts =
+        Stream.of(Headings.FIRST_NAME, Headings.LAST_NAME)
+            .map(meaning -> Headings.surest(meaning, others))
+            .filter(column -> column >= 0)
+            .map(others::get)
+            .toList();
+    boolean[] spell = {!parts.isEmpty() && Headings.surest(Headings.NAME, others) < 0};
+    if (spell[0]) {
+      members.forEachMember(
+          one -> {
+            String whole = String.join(" ", parts.stream().map(one.details()::get).toList());
+            spell[0] &= whole.strip().equals(one.name());
+          });
+    }
+    return spell[0];
+  }
+
   /** {@code takes} is given a member's place in the roll. */
   private void writeMembers(OfficeFolder next, IntPredicate takes) throws IOException {
     Path list = next.uploads.resolve("members.csv");
@@ -158,6 +180,10 @@ public final class NextVote {
                   List<String> others = members.columns().others();
                   boolean addsLanguage = Headings.surest(Headings.LANGUAGE, others) < 0;
                   List<String> headings = new ArrayList<>(List.of("member_id", "name", "email"));
+                  boolean omitsName = partsSpellEveryName(members);
+                  if (omitsName) {
+                    headings.remove(1);
+                  }
                   headings.addAll(others);
                   if (addsLanguage) {
                     headings.add("language");
@@ -173,6 +199,9 @@ public final class NextVote {
                                 new ArrayList<>(
                                     List.of(
                                         one.id(), one.name(), CodesFile.addressCell(one.email())));
+                            if (omitsName) {
+                              cells.remove(1);
+                            }
                             others.forEach(heading -> cells.add(one.details().get(heading)));
                             if (addsLanguage) {
                               cells.add(one.language());
