@@ -70,6 +70,37 @@ It found these, which were then changed:
 The report's longest wait was 113 s, where the crowd's p99 was 94 s. It added two estimates that overlap in an outage, which was [B2682](bugs/B2682.md).
 A first try had a rehearsal beside the real vote. Two awake votes filled the three cores, and it got no ballot through before the opening stopped it.
 
+## A trial with a crowd
+
+A model that wrote none of this used the unpacked Debian package, and pressed every button in Chromium, the operators' too. Seven hosts ran 5 authorities and 7 replicas, so two sites could fail.
+They shared three cores with the desk, the browser and the crowd, whose members each had Java's client and her own connections. One vote of 12,000 members met three crowds, once each.
+
+| crowd | the hosts had | came, a second | faults | longest wait: the crowd's record | the report's |
+|---|---|---|---|---|---|
+| 800, at cold hosts | two cores | 60 | none | 38 s | 18 s |
+| 5,400 | two cores | 135, but up to 25 s late | One site killed and one frozen. Later a third was frozen for 25 s | 59 s | 58 s |
+| 5,699 | one core | 150 | One site dead, and one frozen 3 s into the crowd | 56 s | 68 s |
+
+In the third, the hosts served 37 a second while members came, and 62 until the last had gone. So that crowd was 2.4 to 4 times capacity. In the second, the generator was the bottleneck until the outage.
+
+| step | measured | aim |
+|---|---|---|
+| Until the page names the failed sites, read every 2 s | 4.8 s in the second crowd, and 4.2 s in the third | 10 s |
+| From the third crowd's start until the page shows a line | 21 s, though it said "One more failure stops the election" after 7 s | 10 s, so **missed** |
+| From the third site's freezing until "Members cannot vote" | 7.3 s | 10 s |
+| From her request until "extended", in the third crowd | 20 s | 2 min |
+| From her notice until an open voting page shows it | 7 and 8 s | |
+| The outage, by the script and by the report | 12:08:26 to :51, and 12:08:28 to :52 | |
+| Ballots by the crowd's record, the report and the list of who voted | 11,900 each, with the same totals | |
+
+- The page said "Nobody is waiting in line" again and again in the first and the third crowd: [B2860](bugs/B2860.md).
+- In the first crowd it showed nothing for 11 s, and no ballot arrived. The generator was cold too, so we do not know where those members were.
+- With a frozen site, each operator's page took 37 s to load after her approval. `LaterClose` waits 10 s for every node, several times over. The extension was logged after 17 s. Those waits guard the close, so they stay, and the page now warns her.
+- The servers' lines held 4,594 places when 2,271 members had no receipt, since one who waits long tries a second server.
+- Starved replicas missed the 3 s in turn, so the page told her to ring one organisation after another.
+
+It did not try ten organisations, a rehearsal, or a crowd that outlasts the deadline.
+
 ## Not done
 
 - A rehearsal is limited by the desk's own machine, so it cannot try the brief's 9,000 a second. It has been run at up to 120 a second.

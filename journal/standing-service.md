@@ -125,6 +125,32 @@ A folder that does not open is reported, and the others start. A halt or a fork 
 A model that wrote none of this read the consent, the set-up, erasing, extensions, the operator's page and the office's signed notes. It found three ways to lose keys that a count may need: [B2700](bugs/B2700.md), [B2701](bugs/B2701.md) and [B2702](bugs/B2702.md).
 It found no way to seat a stranger, or to use one vote's call or note in another. It ran no crowd, halt or fork.
 
+## A trial from the package
+
+A model that wrote none of this followed the manual, with the unpacked Debian package, Chromium and real processes on three cores. It is one run.
+Five hosts took part, with three authorities and four replicas in each vote. After the installation, the officer and the operators used only their pages. One operator agreed to each vote by hand.
+Members took their codes from the mails. One voted in Chromium, and the others with Java's client.
+
+| vote | what happened to it | ballots |
+|---|---|---|
+| The annual ballot | An authority was killed during the set-up, and another during the voting. A third was down at the close | 201 |
+| A small vote | It was asked of that dead host, which was then swapped for another | 17 |
+| A second, with the annual ballot's members | | 100 |
+| A third | The desk was killed during its set-up | 17 |
+| The run-off, which ended in a tie | Its host that is only a replica was killed during the voting | 150 |
+
+The last four overlapped. An authority was killed while the three small ones took ballots. Then all four of their hosts were killed, 5 s before the first two deadlines, and three came back after 30 s.
+Every member got a receipt, in 6.4 s at most. Each result equalled what was cast, and each record passed `quorate audit`.
+
+It found [B2861](bugs/B2861.md), and these, which were changed:
+
+- A new vote's empty form began with a red error about `election.toml`.
+- The page **Codes**, opened during the set-up, stayed empty until she reloaded it.
+- Each copy of a list with first names and surnames gained a column "name 2". The copy now leaves the whole name out, if the parts spell it for everyone.
+- The operator's page named an option of the command.
+
+It did not try systemd, the day of erasing, letters, or a web server in front of the desk.
+
 ## What remains
 
 | | what, and where to begin |
@@ -137,4 +163,4 @@ It found no way to seat a stranger, or to use one vote's call or note in another
 | 6 | A test with real kills. [One record across five votes](independent-check.md) was checked, with a harness that is not in the project. `InterruptedSetUpTest` only leaves the files that each kill would, and the other tests stop hosts in order. No test has a crowd, a halt or a fork beside a healthy vote |
 | 7 | A node's peers' buffers are sized for the whole heap, and its share is fixed when it starts. Its own metrics are not served, and lines that its virtual threads log do not name its vote |
 | 8 | Two registrars, and a change of address. The unpacked package has been tried, but neither the host's unit nor the desk's has run under systemd |
-| 9 | Erased votes' records count towards no limit, so only `host delete` bounds their disk. A host with only a replica learns of no result or extension |
+| 9 | A host with only a replica learns of no result or extension |
