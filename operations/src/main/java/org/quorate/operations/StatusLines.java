@@ -29,6 +29,9 @@ record StatusLines(List<Node> authorities) {
   /** A line that has only just formed has not moved yet either. */
   private static final Duration STANDS_STILL_AFTER = Duration.ofSeconds(5);
 
+  /** A shorter wait for a handshake comes and goes with no crowd. */
+  private static final long PORT_LINE_MS = 2_000;
+
   static final String ADVICE = " Extend the vote now.";
 
   private static Stream<LineStatus> lines(Node authority) {
@@ -51,6 +54,18 @@ record StatusLines(List<Node> authorities) {
 
   private long members() {
     return authorities.stream().flatMap(StatusLines::lines).mapToLong(StatusLines::members).sum();
+  }
+
+  /**
+   * Without one, a wait at home is only how far an outage has held the lights back. Members at a
+   * standing service's port belong to no vote yet, so they show only in the quoted wait.
+   */
+  private boolean hasAnyLine() {
+    return authorities.stream()
+        .flatMap(StatusLines::lines)
+        .anyMatch(
+            line ->
+                members(line) > 0 || line.quotedWaitMs() - line.longestWaitMs() >= PORT_LINE_MS);
   }
 
   /** The longest line of each authority that answered, and of those the middle one. */
@@ -92,7 +107,7 @@ record StatusLines(List<Node> authorities) {
   LineForecast forecast(Definition definition, Instant deadline, Instant now) {
     LineStatus line = typical().orElse(LineStatus.NONE);
     // In a crowd, one server's line is often empty for a moment while thousands wait at home.
-    long wait = members() == 0 ? 0 : waitMs(line);
+    long wait = hasAnyLine() ? waitMs(line) : 0;
     boolean standsStill = wait == Long.MAX_VALUE;
     long clearsIn = standsStill ? -1 : LineStatus.timeToServe(wait, line.load().growth());
     long left = Duration.between(now, deadline).toMillis();

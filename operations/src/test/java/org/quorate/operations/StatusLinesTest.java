@@ -155,6 +155,8 @@ class StatusLinesTest {
     assertEquals(40_000, line.waitMs());
     assertEquals(3_000, ask(left, stalled, stalled, EMPTY).outlook().line().waitMs());
     assertEquals(0, ask(left, atHome, atHome, atHome).outlook().line().waitMs());
+    LineStatus atPort = new LineStatus(0, 3_161, 20_663, "", false, List.of(), List.of());
+    assertEquals(20_663, ask(left, atPort, atPort, atPort).outlook().line().waitMs());
   }
 
   @Test
