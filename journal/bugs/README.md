@@ -726,3 +726,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2860](B2860.md) | The control room says that nobody is waiting, in the middle of a crowd | fixed |
 | [B2861](B2861.md) | The desk says that voting has closed while the officer can still extend it | fixed |
 | [B2810](B2810.md) | A node runs at half speed while ZGC first fills its heap | fixed |
+| [B2820](B2820.md) | Servers with slack asked every reader for a hello at the peak | fixed |
+| [B2821](B2821.md) | A slow authority that only some sealers excused sent a crowd to helpers | fixed |
