@@ -51,4 +51,5 @@ The second was a wrong guess. Votes became ready, but the next ones took the CPU
 
 Waking two at a time for each core was another. Ten hosts on 32 virtual cores, of which they got about 20, gave no result for 40 votes in 70 s. A count of cores says little of a process that is still compiling.
 With the rules as they stand, and all 32 cores, 40 votes took 79 s. The votes woke one at a time, in about 2 s each, and the hosts used 18 cores. So `QUICK` may be too strict for ten organisations, which has not been tried.
+It cannot be the whole cause: that run used about 1,400 core-seconds, which would take 44 s on all 32 cores.
 The earlier design, in which all woke at once, gave no result for 40 votes in 60 s on the 20 cores. It was not run on the 32.

@@ -79,14 +79,14 @@ They shared three cores with the desk, the browser and the crowd, whose members 
 |---|---|---|---|---|---|
 | 800, at cold hosts | two cores | 60 | none | 38 s | 18 s |
 | 5,400 | two cores | 135, but up to 25 s late | One site killed and one frozen. Later a third was frozen for 25 s | 59 s | 58 s |
-| 5,699 | one core | 150 | One site dead, and one frozen 3 s into the crowd | 56 s | 68 s |
+| 5,699 | one core | 150 | One site dead, and one frozen 2 s into the crowd | 56 s | 68 s |
 
 In the third, the hosts served 37 a second while members came, and 62 until the last had gone. So that crowd was 2.4 to 4 times capacity. In the second, the generator was the bottleneck until the outage.
 
 | step | measured | aim |
 |---|---|---|
 | Until the page names the failed sites, read every 2 s | 4.8 s in the second crowd, and 4.2 s in the third | 10 s |
-| From the third crowd's start until the page shows a line | 21 s, though it said "One more failure stops the election" after 7 s | 10 s, so **missed** |
+| From the third crowd's start until the page shows a line | 20 s, though it said "One more failure stops the election" after 6 s | 10 s, so **missed** |
 | From the third site's freezing until "Members cannot vote" | 7.3 s | 10 s |
 | From her request until "extended", in the third crowd | 20 s | 2 min |
 | From her notice until an open voting page shows it | 7 and 8 s | |
@@ -98,6 +98,11 @@ In the third, the hosts served 37 a second while members came, and 62 until the 
 - With a frozen site, each operator's page took 37 s to load after her approval. `LaterClose` waits 10 s for every node, several times over. The extension was logged after 17 s. Those waits guard the close, so they stay, and the page now warns her.
 - The servers' lines held 4,594 places when 2,271 members had no receipt, since one who waits long tries a second server.
 - Starved replicas missed the 3 s in turn, so the page told her to ring one organisation after another.
+
+Much of the crowd stood at the hosts' shared ports, which count nobody for a vote and only add to its quoted wait. The forecast threw that wait away.
+The third crowd was played once more after that fix, with 3,400 members at about 2.2 times capacity. The page showed the line after 7 s, and both sites 6 s after the second froze.
+It said "Nobody is waiting" only in the last 5 s of the backlog. Its longest wait was 19 s, where the crowd's was 29 s.
+Its forecast for a newcomer went from 85 s to 6 min and back to 17 s within 12 s, since it multiplies by a growth that is measured over seconds.
 
 It did not try ten organisations, a rehearsal, or a crowd that outlasts the deadline.
 

@@ -99,7 +99,7 @@ public final class ControlView {
 
   private Map<String, String> forecast(LineForecast line, Instant deadline) {
     String text = say("line_" + line.ending().label(), length(line.clearsInMs()));
-    long waited = room.history.waitUpTo(now);
+    long waited = room.history.latestWait();
     boolean wouldOutlast = line.wouldOutlast(now, deadline, definition.grace());
     return switch (line.ending()) {
       case NO_LINE ->
@@ -190,7 +190,7 @@ public final class ControlView {
             chart(
                 "wait",
                 Chart.of(spans, from, to, (_, span) -> span.waitMs() / 1e3, 2),
-                length(room.history.waitUpTo(Instant.ofEpochMilli(to))),
+                length(room.history.latestWait()),
                 " s"),
             chart(
                 "line",

@@ -116,9 +116,11 @@ final class History implements AutoCloseable {
     return recent;
   }
 
-  /** The longest wait in the 5 s before a time. It has those who wait at the board, too. */
-  long waitUpTo(Instant time) {
-    return since(time.toEpochMilli() - BUSY_SPAN).stream().mapToLong(Span::waitMs).max().orElse(0);
+  /** The longest wait in this run's last 5 s of looks. It has those who wait at the board, too. */
+  synchronized long latestWait() {
+    return lookedAt < 0
+        ? 0
+        : since(lookedAt - BUSY_SPAN).stream().mapToLong(Span::waitMs).max().orElse(0);
   }
 
   /** The desk's word on the time from the opening to the end of voting. */

@@ -78,9 +78,9 @@ class HistoryTest {
     try (History history = open()) {
       receiptMs = 16_000;
       watch(history, 10, 30, Service.VOTING, 20, 0);
-      assertEquals(16_000, history.waitUpTo(OPENS.plusSeconds(30)));
+      assertEquals(16_000, history.latestWait());
       watch(history, 31, 45, Service.VOTING, 0, 0);
-      assertEquals(0, history.waitUpTo(OPENS.plusSeconds(45)));
+      assertEquals(0, history.latestWait());
     }
   }
 
