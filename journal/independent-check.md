@@ -777,6 +777,34 @@ Compiling does not explain the gap, since it takes 26 to 29% of the authorities'
 By reading, `Dialer` gives that error when a crowd reaches its own limit on sockets, which would explain the equal peaks.
 Whether that causes the fall is not shown, since no run had a higher limit. Nor is it shown why the failed run, on a shared machine, was slower still.
 
+## The register's journal: three losses in every order
+
+A model that wrote none of the journal lost the board, the registrar's disk and three authorities' disks, and repaired them by [the manual](../docs/recovery.md) alone. Its harness is not in this repository.
+Each run was one election of 7 authorities and 4 replicas, as real processes on three shared cores. Members voted on the product's client, one every 2 s, and some raced their own change.
+Meanwhile the registrar ran one command after another: replacements, lists of six, late members, revocations, readmissions and corrections. She repeated any that failed.
+
+| lost | how | repair |
+|---|---|---|
+| The board | Ballots paused while the mirror was made. Changes went on for 6 to 14 s, and then every replica lost its disk | `replica restore` from that mirror |
+| Her disk | Her running command was killed. With two registrars one or both lost theirs | The backup from before any change |
+| Three authorities | Any three lost their data and the folder beside their keys | They started empty |
+
+After each order the judge compared its own notes with one replica's `/credentials` and with each registrar's `roll waiting`. Each person had to have just her last confirmed code, or the one that had voted, or none if she was revoked.
+No good code could be nobody's, or go to two people. The ballots had to be the receipts, and every address the last confirmed one.
+
+| registrars | commit | the six orders | confirmed changes | commands killed | restores | receipts | faults found |
+|---|---|---|---|---|---|---|---|
+| One | `bac550b7` | Once with no repair until all three were lost, and once with a repair after each | 87 | 12 | 9 | 245 | none |
+| Two | `c34220d4` | With no repair until all three were lost | 26 | 5 | 6 | 120 | none |
+
+In three of the first run's later rounds, two replicas lost their disks while ballots were in flight, in place of all four. They rebuilt with no restore. No restore was refused.
+In the end the 21 people whose codes had changed in the second run tried every code that they had ever had. None got a second receipt, and the result was the sum of all 137 receipted answers.
+The first run did not reach that verdict, since the harness forgot `--yes` at the close. In both runs the judge found three planted errors: a wrong address, a wrong last code and a receipt with no ballot.
+
+**The load was light**, since the cores were short: from none to 18 changes in a round. A long list was played apart, by the script of [B1703](bugs/B1703.md) without its export. The board was lost in the middle of 800 replacements, and was restored. The list was finished, and of three members tried, each old code was refused and each new one voted.
+A third run, with two registrars and a repair after each loss, passed one order and then stuck. The harness had no answer to a doubt about a readmitted member, whose generated name was one letter from others'. It was not repeated.
+Not played: ballots in flight when every replica is lost, which [the limits](../docs/limits.md) exclude, and the help desk, sections, liars and power cuts.
+
 ## Not covered
 
 By the first seven passes:
