@@ -120,3 +120,12 @@ In the quick simulator, ten replicas are 100 ms apart, and each block holds up i
 
 **A wrong guess.** We blamed new keys and ballots for the runs of one seed differing. Two runs of one election differed too: the sealers' rota read the real wall clock, which the simulator had not replaced.
 With that replaced, five elections gave the same rounds to the millisecond. The test's first receipt comes after 5.1 s, and its last after 36.8 s.
+
+We also varied the seed, the election and the rota's clock. The stop was rarer there than in the suite, so these counts alone would prove little:
+
+| links | stops before | stops after |
+|---|---|---|
+| 1 Mbit/s | 1 of 177 | 0 of 158. First receipts took 1.6 to 8.1 s, and the last 50.6 s at most |
+| 750 kbit/s | 1 of 57 | 0 of 54 |
+
+`FarBenchmark` gives the same figures before and after in every case, for one seed. 5,000 seeds of the quick simulator from 700,000,000 on all passed.
