@@ -215,3 +215,12 @@ The model that changed these wrote the rows. No other has reviewed them yet.
 |---|---|---|
 | `OldCopyTest.ifTheJournalIsLostTooNoSpareGoesOutTwiceAndNobodyIsAddedUnawares` | After `repost` her code is replaced, where that was refused | It had asserted [B2011](bugs/B2011.md). The faults are the same, and her lost code must now be revoked. The refusal and the state "not known" are in `untilARepostOnARunningBoardSheGetsNoFurtherChange`. |
 | `MailTroubleTest.aDeferredLinkAndADeferredCodeAreSentAgainAndSheIsTold` | It starts the desk's watch | That now sends the code again, in place of the members' pages. The faults and the assertions are the same. |
+
+## With the generators' fixes, B2740 and B2830
+
+The model that changed these wrote the rows. No other has reviewed them yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `drill independent overload` | Its crowd of 3,000 runs in two more processes. In every scenario, nodes are watched from a thread of their own | The counts, times, limits and judge are the same. The crowd can now open all the connections that its rules ask for. |
+| Every drill | A generator that is short of CPU plays its schedule late. A reloader's 20 s run from her real press of Cast | Nothing changes while it keeps up. Waits still count from when she was due, and slow servers never hold a voter back. |
