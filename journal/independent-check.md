@@ -777,6 +777,53 @@ Compiling does not explain the gap, since it takes 26 to 29% of the authorities'
 By reading, `Dialer` gives that error when a crowd reaches its own limit on sockets, which would explain the equal peaks.
 Whether that causes the fall is not shown, since no run had a higher limit. Nor is it shown why the failed run, on a shared machine, was slower still.
 
+### `overload` with enough files
+
+With no lights a member may wait in seven lines, so 5,200 of them need more files than one process has. The crowd of 3,000 now has two processes of its own, which pass all that they see to the same judge.
+The nodes are watched from a thread of their own. On three cores the crowd had delayed those requests by up to 11 s, so the scenario never saw its line, and stopped. No count, time or limit has changed.
+
+One run had three cores of a busy Intel Xeon, with the steady arrivals cut from 80 to 35 a second to fit them. It passed, with 9,504 receipts, and used 89 of its 120 s. No process had more than 7,233 files.
+The members' processes were short of CPU, so they made fewer connections than on seven cores: about 15,000 at once. The log's size and one authority's `/metrics` were read about every 5 s.
+
+| seconds from the authorities' confining | ballots logged a second | that authority's handshakes a second | callers in its line at the start |
+|---|---|---|---|
+| 18 to 71 | 105 | 28 | 513 |
+| 81 to 104 | **7** | **62** | 1,489 |
+
+**So the fall is not the harness's.** Only 163 ballots were logged in the second span, so nearly all of that line was hellos that members had left. The authority made 3.9 handshakes for each of its seventh of the backlog's ballots.
+The scenario has not run with this harness on seven cores.
+
+**What failed.** With all nodes in one JVM on one core, 5,200 lean members with no lights cleared in 45 s, with 5.3 handshakes each. With that JVM stopped half of the time, receipts all but ceased, whether or not members closed what they left.
+Its nodes then shared one limit of 20,000 files, for over 30,000 connections, so those two runs say nothing of separate servers.
+
+## The register's journal: three losses in every order
+
+A model that wrote none of the journal lost the board, the registrar's disk and three authorities' disks, and repaired them by [the manual](../docs/recovery.md) alone. Its harness is not in this repository.
+Each run was one election of 7 authorities and 4 replicas, as real processes on three shared cores. Members voted on the product's client, one every 2 s, and some raced their own change.
+Meanwhile the registrar ran one command after another: replacements, lists of six, late members, revocations, readmissions and corrections. She repeated any that failed.
+
+| lost | how | repair |
+|---|---|---|
+| The board | Ballots paused while the mirror was made. Changes went on for 6 to 14 s, and then every replica lost its disk | `replica restore` from that mirror |
+| Her disk | Her running command was killed. With two registrars one or both lost theirs | The backup from before any change |
+| Three authorities | Any three lost their data and the folder beside their keys | They started empty |
+
+After each order the judge compared its own notes with one replica's `/credentials` and with each registrar's `roll waiting`. Each person had to have just her last confirmed code, or the one that had voted, or none if she was revoked.
+No good code could be nobody's, or go to two people. The ballots had to be the receipts, and every address the last confirmed one.
+
+| registrars | commit | the six orders | confirmed changes | commands killed | restores | receipts | faults found |
+|---|---|---|---|---|---|---|---|
+| One | `bac550b7` | Once with no repair until all three were lost, and once with a repair after each | 87 | 12 | 9 | 245 | none |
+| Two | `c34220d4` | With no repair until all three were lost | 26 | 5 | 6 | 120 | none |
+
+In three of the first run's later rounds, two replicas lost their disks while ballots were in flight, in place of all four. They rebuilt with no restore. No restore was refused.
+In the end the 21 people whose codes had changed in the second run tried every code that they had ever had. None got a second receipt, and the result was the sum of all 137 receipted answers.
+The first run did not reach that verdict, since the harness forgot `--yes` at the close. In both runs the judge found three planted errors: a wrong address, a wrong last code and a receipt with no ballot.
+
+**The load was light**, since the cores were short: from none to 18 changes in a round. A long list was played apart, by the script of [B1703](bugs/B1703.md) without its export. The board was lost in the middle of 800 replacements, and was restored. The list was finished, and of three members tried, each old code was refused and each new one voted.
+A third run, with two registrars and a repair after each loss, passed one order and then stuck. The harness had no answer to a doubt about a readmitted member, whose generated name was one letter from others'. It was not repeated.
+Not played: ballots in flight when every replica is lost, which [the limits](../docs/limits.md) exclude, and the help desk, sections, liars and power cuts.
+
 ## Not covered
 
 By the first seven passes:
