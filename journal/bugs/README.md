@@ -723,7 +723,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2740](B2740.md) | A crowd at starved authorities clears more slowly than on 0.6.0 | open |
 | [B2761](B2761.md) | On full links, a board that has crashed can fail to order anything more | fixed |
 | [B2830](B2830.md) | A load generator whose real voters outrun its CPU collapses | fixed |
-| [B2761](B2761.md) | On full links, a board that has crashed can fail to order anything more | open |
 | [B2860](B2860.md) | The control room says that nobody is waiting, in the middle of a crowd | fixed |
 | [B2861](B2861.md) | The desk says that voting has closed while the officer can still extend it | fixed |
 | [B2810](B2810.md) | A node runs at half speed while ZGC first fills its heap | fixed |
