@@ -72,6 +72,16 @@ Each row is one run on a busy machine, so the lists' 41 and 50 s are noise. A se
 One code pays four appends, for `promised`, `entry`, `held` and `handing`, and one round trip to see that the process is still the writer. A command also pays for its connections and its claim.
 Asking for the board's states during the claim would save one more round trip, and was not built: states that are older than the journal make a logged change look lost.
 
+The benchmark ran twice more at `c34220d4`, with a list of 256, on three cores that ran nothing else while the machine's others were busy. Nothing had been changed for speed.
+
+| median of 20, and the worst | first run | second run |
+|---|---|---|
+| One code at the desk, ms | 796, 847 | 788, 815 |
+| One by the command, ms | 984, 1,023 | 983, 1,050 |
+
+So the command's median is just under 1 s, without the start of its JVM, and its worst is not. The earlier 1,306 ms did not recur. Two more round trips could go, and neither is safe.
+Storing `promised` and `entry` together would let a liar post an entry from a transaction that was later replaced. Storing `held` and `handing` together would mark a code as perhaps gone although its file could not be written.
+
 ## Tests
 
 | deleted | its faults are now in |
