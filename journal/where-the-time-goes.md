@@ -30,6 +30,7 @@ Each question was written before its run.
 | run | question | workload |
 |---|---|---|
 | M | With the heap's growth, the hellos, the sealer's wait and the generators mended, is the p99 under 1 s in every 5 s on 221 cores, and no wait over 5 s? | `kestrel-sites-fail`, 40 generators |
+| N | On the same servers, does the rough evening finish with a verdict, and does it meet the same targets? | `kestrel-rough-evening`, 64 generators |
 
 ## The table
 
