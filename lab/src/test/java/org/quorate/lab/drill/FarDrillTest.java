@@ -44,9 +44,13 @@ class FarDrillTest {
       assertTrue(voter.waitMs() >= 110 + 2 * 80, voter.toString());
     }
     // Her first request connects, shakes hands and asks. It is a hello only if servers are quiet.
-    String first = report.steps().containsKey("hello") ? "hello" : "open-ahead";
-    assertEquals(0, shareWithin(250, report, first));
-    // On a slow machine everyone may have pressed Cast before she commits.
+    // On a slow machine everyone may have pressed Cast before she opens, or before she commits.
+    String first =
+        Stream.of("hello", "open-ahead")
+            .filter(report.steps()::containsKey)
+            .findFirst()
+            .orElse("open");
+    assertEquals(0, shareWithin(250, report, first), first);
     List<String> commits =
         Stream.of("commit-ahead", "commit").filter(report.steps()::containsKey).toList();
     assertFalse(commits.isEmpty(), report.steps().keySet().toString());
