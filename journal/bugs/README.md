@@ -724,6 +724,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2761](B2761.md) | On full links, a board that has crashed can fail to order anything more | fixed |
 | [B2830](B2830.md) | A load generator whose real voters outrun its CPU collapses | fixed |
 | [B2761](B2761.md) | On full links, a board that has crashed can fail to order anything more | open |
+| [B2860](B2860.md) | The control room says that nobody is waiting, in the middle of a crowd | fixed |
+| [B2861](B2861.md) | The desk says that voting has closed while the officer can still extend it | fixed |
 | [B2810](B2810.md) | A node runs at half speed while ZGC first fills its heap | fixed |
 | [B2820](B2820.md) | Servers with slack asked every reader for a hello at the peak | fixed |
 | [B2821](B2821.md) | A slow authority that only some sealers excused sent a crowd to helpers | fixed |

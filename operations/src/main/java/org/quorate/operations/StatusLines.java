@@ -29,6 +29,9 @@ record StatusLines(List<Node> authorities) {
   /** A line that has only just formed has not moved yet either. */
   private static final Duration STANDS_STILL_AFTER = Duration.ofSeconds(5);
 
+  /** A shorter wait for a handshake comes and goes with no crowd. */
+  private static final long PORT_LINE_MS = 2_000;
+
   static final String ADVICE = " Extend the vote now.";
 
   private static Stream<LineStatus> lines(Node authority) {
@@ -41,16 +44,28 @@ record StatusLines(List<Node> authorities) {
 
   /** Long.MAX_VALUE if the line stands still. */
   private static long waitMs(LineStatus line) {
-    if (members(line) == 0) {
-      return 0;
+    if (line.quotedWaitMs() >= 0) {
+      return Math.min(line.quotedWaitMs(), Light.LONGEST);
     }
-    return line.quotedWaitMs() >= 0
-        ? Math.min(line.quotedWaitMs(), Light.LONGEST)
-        : line.longestWaitMs() < STANDS_STILL_AFTER.toMillis() ? 0 : Long.MAX_VALUE;
+    return line.longestWaitMs() < STANDS_STILL_AFTER.toMillis()
+        ? Math.max(0, line.longestWaitMs())
+        : Long.MAX_VALUE;
   }
 
   private long members() {
     return authorities.stream().flatMap(StatusLines::lines).mapToLong(StatusLines::members).sum();
+  }
+
+  /**
+   * Without one, a wait at home is only how far an outage has held the lights back. Members at a
+   * standing service's port belong to no vote yet, so they show only in the quoted wait.
+   */
+  private boolean hasAnyLine() {
+    return authorities.stream()
+        .flatMap(StatusLines::lines)
+        .anyMatch(
+            line ->
+                members(line) > 0 || line.quotedWaitMs() - line.longestWaitMs() >= PORT_LINE_MS);
   }
 
   /** The longest line of each authority that answered, and of those the middle one. */
@@ -91,7 +106,8 @@ record StatusLines(List<Node> authorities) {
 
   LineForecast forecast(Definition definition, Instant deadline, Instant now) {
     LineStatus line = typical().orElse(LineStatus.NONE);
-    long wait = waitMs(line);
+    // In a crowd, one server's line is often empty for a moment while thousands wait at home.
+    long wait = hasAnyLine() ? waitMs(line) : 0;
     boolean standsStill = wait == Long.MAX_VALUE;
     long clearsIn = standsStill ? -1 : LineStatus.timeToServe(wait, line.load().growth());
     long left = Duration.between(now, deadline).toMillis();
