@@ -207,20 +207,20 @@ These verdicts are model-reviewed, by reading. The reviewing model made none of 
 The new tests were read for races and draws. `StandingDeskTest` withdrew a request while hosts might still be making keys, and a busy host would have failed it. It now presses again, as the page tells an officer to.
 It also stopped the desk as soon as a page showed an extension, which is before the desk stores it. It now waits for that.
 
-## With the fixes of B2011 and B2050
+## From `7089b9c9` to release 0.7.0
 
-The model that changed these wrote the rows. No other has reviewed them yet.
+These verdicts are model-reviewed. The reviewing model made none of the changes, but for the second in the first row. No test was deleted, and none had to be put back.
 
-| test | change | why it is as strict |
+| test | change | verdict |
 |---|---|---|
-| `OldCopyTest.ifTheJournalIsLostTooNoSpareGoesOutTwiceAndNobodyIsAddedUnawares` | After `repost` her code is replaced, where that was refused | It had asserted [B2011](bugs/B2011.md). The faults are the same, and her lost code must now be revoked. The refusal and the state "not known" are in `untilARepostOnARunningBoardSheGetsNoFurtherChange`. |
-| `MailTroubleTest.aDeferredLinkAndADeferredCodeAreSentAgainAndSheIsTold` | It starts the desk's watch | That now sends the code again, in place of the members' pages. The faults and the assertions are the same. |
-
-## With the generators' fixes, B2740 and B2830
-
-The model that changed these wrote the rows. No other has reviewed them yet.
-
-| test | change | why it is as strict |
-|---|---|---|
-| `drill independent overload` | Its crowd of 3,000 runs in two more processes. In every scenario, nodes are watched from a thread of their own | The counts, times, limits and judge are the same. The crowd can now open all the connections that its rules ask for. |
-| Every drill | A generator that is short of CPU plays its schedule late. A reloader's 20 s run from her real press of Cast | Nothing changes while it keeps up. Waits still count from when she was due, and slow servers never hold a voter back. |
+| `FarDrillTest` | Reads `commit` as well as `commit-ahead`, and needs one of them | Stands. Both now have the limit. It no longer needs a member who commits ahead, which depended on the machine's speed. Its first request had the same gap, and is now `open` if nobody was ahead. |
+| `OldCopyTest`, with the journal lost | After `repost` her code is replaced, where that was refused | Stands. It had asserted [B2011](bugs/B2011.md). The faults are the same, and her lost code must now be revoked. The refusal and the state "not known" go on in `untilARepostOnARunningBoardSheGetsNoFurtherChange`. |
+| `OldCopyTest`, `SpellingsTest` | The marks of B2011 and B2053 went | Stricter. Two changes are now lost, not one. |
+| `MailTroubleTest`, the deferred code | It starts the desk's watch | As strict. The watch now sends that code, in place of the members' pages. The faults and the assertions are the same. |
+| `ThinLinksTest` | Its sealers read the simulated clock | **Narrower:** it drew a new run each time, which found [B2761](bugs/B2761.md), and now plays one. Stands: its seed and limits are the same, and `ScenarioTest` pins the cause. Run with seeds 1 to 12, its last receipt came after 37 to 50 s, against a limit of 60. |
+| `CallingTest`, `CalledCrowd` | A peer says that it is idle beside its light, not in it | As strict. Each case gives the value that its light had. |
+| The crowd's `SeatsModel` | A light is quiet only with few callers | Stands. It follows the server. No limit, seed or old scenario changed. |
+| `drill independent overload` | Its crowd of 3,000 runs in two more processes. In every scenario, nodes are watched from a thread of their own | As strict, by reading. The counts, times, limits and judge are the same. The crowd can now open all the connections that its rules ask for. |
+| Every drill | A generator that is short of CPU plays its schedule late. A reloader's 20 s run from her real press of Cast | As strict while it keeps up. Every wait still counts from when she was due, and no round waits for a server. A late one offers less load than its workload says, so read its lateness with any figure. |
+| `DeskStepsTest` | A passed deadline is not called a close | Stands. It had asserted [B2861](bugs/B2861.md). The same buttons must be gone. |
+| `QuickStartTest` | ZGC needs `QUORATE_NODES=1` | Stands. It pins the fix of [B2810](bugs/B2810.md), and plays no fault. |
