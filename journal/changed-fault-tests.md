@@ -209,7 +209,7 @@ It also stopped the desk as soon as a page showed an extension, which is before 
 
 ## From `7089b9c9` to release 0.7.0
 
-These verdicts are model-reviewed. The reviewing model made none of the changes, but for the second in the first row. No test was deleted, and none had to be put back.
+These verdicts are model-reviewed. The reviewing model made none of the changes, but for the second in the first row, and the last row's, which no other has reviewed. No test was deleted, and none had to be put back.
 
 | test | change | verdict |
 |---|---|---|
@@ -224,3 +224,4 @@ These verdicts are model-reviewed. The reviewing model made none of the changes,
 | Every drill | A generator that is short of CPU plays its schedule late. A reloader's 20 s run from her real press of Cast | As strict while it keeps up. Every wait still counts from when she was due, and no round waits for a server. A late one offers less load than its workload says, so read its lateness with any figure. |
 | `DeskStepsTest` | A passed deadline is not called a close | Stands. It had asserted [B2861](bugs/B2861.md). The same buttons must be gone. |
 | `QuickStartTest` | ZGC needs `QUORATE_NODES=1` | Stands. It pins the fix of [B2810](bugs/B2810.md), and plays no fault. |
+| Drills with a full disk | A node may stop just after that fault, if its log gives the full disk as the cause | The drill was wrong: [B2880](bugs/B2880.md). Any other stop still breaks the promise. |

@@ -7,6 +7,9 @@ public final class Fatal {
   /** EX_IOERR of sysexits.h. */
   public static final int EXIT_STATUS = 74;
 
+  public static final String STOPPING =
+      "stopping, with nothing more confirmed. Fix the cause and start again.";
+
   private Fatal() {}
 
   /** From now on, a thread that dies stops the process, which would otherwise look healthy. */
@@ -19,8 +22,7 @@ public final class Fatal {
    * the data, so nothing more may be confirmed, not even by a shutdown hook.
    */
   public static void stop(Throwable cause) {
-    LoggerFactory.getLogger(Fatal.class)
-        .error("stopping, with nothing more confirmed. Fix the cause and start again.", cause);
+    LoggerFactory.getLogger(Fatal.class).error(STOPPING, cause);
     Runtime.getRuntime().halt(EXIT_STATUS);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.lab.drill.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Fatal;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.disk.DiskState;
+import org.quorate.lab.drill.disk.PlayedDisk;
 import org.quorate.lab.drill.node.Conduct;
 import org.quorate.lab.drill.node.DrillNode;
 import org.quorate.lab.drill.workload.Fault;
@@ -45,6 +48,11 @@ public final class NodeProcess {
   private @Nullable Pause pause;
   private Cores cores = Cores.ANY;
   private long startedAt;
+
+  /** Where the process's part of the log begins. */
+  private long logFrom;
+
+  private boolean hasHadFullDisk;
   private boolean retired;
   private long clockAheadMs;
 
@@ -127,6 +135,39 @@ public final class NodeProcess {
     inForce.remove(fault);
     diskBytes.remove(fault);
     settle();
+    Process running = process;
+    if (fault.kind() == Kind.FULL_DISK && running != null) {
+      long from = logFrom;
+      var _ =
+          running
+              .onExit()
+              .thenRunAsync(() -> restartIfOutOfSpace(running, from), Thread::startVirtualThread);
+    }
+  }
+
+  /** A write that failed as the fault ended stops the node only afterwards. */
+  private synchronized void restartIfOutOfSpace(Process ended, long from) {
+    try {
+      if (diskBytes.isEmpty() && ranOutOfSpace(ended, from)) {
+        settle();
+      }
+    } catch (IOException e) {
+      crashes.add(new Crash(spec, spec.name() + " could not be started again: " + e));
+    }
+  }
+
+  private boolean ranOutOfSpace(Process ended, long from) {
+    if (ended.exitValue() != Fatal.EXIT_STATUS) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(log)) {
+      in.skipNBytes(from);
+      String said = new String(in.readAllBytes(), UTF_8);
+      int stop = said.indexOf(Fatal.STOPPING);
+      return stop >= 0 && said.indexOf(PlayedDisk.NO_SPACE, stop) >= 0;
+    } catch (IOException unreadable) {
+      return false;
+    }
   }
 
   /** Copies the data folder as it is at this instant; the node is stopped while that takes. */
@@ -151,6 +192,8 @@ public final class NodeProcess {
     if (process == null) {
       List<String> command =
           jvm.command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
+      logFrom = log.toFile().length();
+      hasHadFullDisk = false;
       process =
           new ProcessBuilder(cores.confine(command))
               .redirectErrorStream(true)
@@ -158,6 +201,7 @@ public final class NodeProcess {
               .start();
       startedAt = System.nanoTime();
     }
+    hasHadFullDisk |= !diskBytes.isEmpty();
     instruct(process.getOutputStream());
     boolean paused = inForce.stream().anyMatch(fault -> fault.kind() == Kind.PAUSE);
     if (paused && pause == null) {
@@ -242,7 +286,7 @@ public final class NodeProcess {
       String description =
           "%s exited with status %d; see %s".formatted(spec.name(), process.exitValue(), log);
       // A node may stop when a write fails. It is started again when its faults next change.
-      if (diskBytes.isEmpty()) {
+      if (diskBytes.isEmpty() && !(hasHadFullDisk && ranOutOfSpace(process, logFrom))) {
         crashes.add(new Crash(spec, description));
       }
       process = null;

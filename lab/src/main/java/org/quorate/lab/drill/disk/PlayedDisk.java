@@ -8,6 +8,8 @@ import org.quorate.lab.drill.Folders;
 
 /** The rules of a disk that holds one data folder, and may be slow or full. Thread-safe. */
 public final class PlayedDisk {
+  public static final String NO_SPACE = "No space left on device";
+
   private final Path folder;
   private final Supplier<DiskState> state;
 
@@ -44,7 +46,7 @@ public final class PlayedDisk {
         atMost = Folders.size(folder);
       }
       if (atMost + bytes > limit) {
-        throw new IOException("No space left on device");
+        throw new IOException(NO_SPACE);
       }
       atMost += bytes;
     }
