@@ -93,6 +93,8 @@ class DeskPagesTest extends ServedDeskFixture {
     carl.get("/member?id=03");
     assertHolds("may not have gone out", carl.post("/new-code"));
     deferring = false;
+    // The desk sends the code that was not taken, with no clerk.
+    mailedCode("cy@example.org");
     olive.get("/approvals");
     assertHolds("are corrected", olive.post("/approve"));
     Mail warning = mails.take();
