@@ -209,7 +209,7 @@ It also stopped the desk as soon as a page showed an extension, which is before 
 
 ## From `7089b9c9` to release 0.7.0
 
-These verdicts are model-reviewed. The reviewing model made none of the changes, but for the second in the first row, and the last row's, which no other has reviewed. No test was deleted, and none had to be put back.
+These verdicts are model-reviewed. The reviewing model made none of the changes, but for the second in the first row, and the last row's. Another model read those two, and they stand. No test was deleted, and none had to be put back.
 
 | test | change | verdict |
 |---|---|---|
