@@ -31,6 +31,7 @@ Each question was written before its run.
 |---|---|---|
 | M | With the heap's growth, the hellos, the sealer's wait and the generators mended, is the p99 under 1 s in every 5 s on 221 cores, and no wait over 5 s? | `kestrel-sites-fail`, 40 generators |
 | N | On the same servers, does the rough evening finish with a verdict, and does it meet the same targets? | `kestrel-rough-evening`, 64 generators |
+| O | Does a crowd of three times the peak drain in order and at the full rate, when delay, loss and the cut of three sites are the network's own? | `kestrel-triple-crowd` at two thirds of its rates and servers. On processors without AVX-512, half of its rates |
 
 ## The table
 
