@@ -200,7 +200,8 @@ The line replaced these three designs. They show what it had to avoid.
 | [version-3-against-0.5.0](version-3-against-0.5.0.md) | What version 3 gains when sites fail, and what it costs |
 | [the-slowest-in-a-hundred](the-slowest-in-a-hundred.md) | Who makes up the healthy p99, and why no small change saves CPU |
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
-| [where-the-time-goes](where-the-time-goes.md) | The peak on 128 cores beside its limits: who is busy, who waits, and what stands in the way |
+| [where-the-time-goes](where-the-time-goes.md) | Release 0.7.0 at the peak, beside its limits: who is busy, who waits, and what stands in the way |
+| [earlier-runs-at-the-peak](earlier-runs-at-the-peak.md) | The twelve runs before those: 128 cores, the ramp's slow seconds, and generators that fell behind |
 | [sites-fail-on-many-machines](sites-fail-on-many-machines.md) | Who waits when far sites fail at the peak, and what bounds each miss |
 | [cheaper-generators](cheaper-generators.md) | What a played voter costs, and how long a drill holds its machines |
 | [doubling-under-load](doubling-under-load.md) | Added servers take their share, but cold ones make members wait |

@@ -1,6 +1,6 @@
 # A cheaper server
 
-With three sites down, [the servers' CPU bounded the main job](where-the-time-goes.md). The goal was half of it.
+With three sites down, [the servers' CPU bounded the main job](earlier-runs-at-the-peak.md). The goal was half of it.
 **These changes take about an eighth off a server with AVX2, and less with AVX-512.** No message changes. What is left has no large part.
 
 ## The roofline

@@ -30,14 +30,14 @@ The drills above began with half of the heap. ZGC's objects have another layout,
 
 ## On separate machines
 
-In [run E](where-the-time-goes.md), one of each authority's three servers had ZGC, and the others the parallel collector. Their machines were equally busy: 76% against 77% when calm, and 95% against 94% with three sites down.
+In [run E](earlier-runs-at-the-peak.md), one of each authority's three servers had ZGC, and the others the parallel collector. Their machines were equally busy: 76% against 77% when calm, and 95% against 94% with three sites down.
 
 Load generators had got ZGC too, by accident. In runs C and D many of them fell behind for good before any fault, on machines whose hosts took 30 to 40%.
 Run E gave them the parallel collector and more ports, and two of 40 fell behind. We did not try the two changes apart. A generator now never gets ZGC.
 
 ## Touching the heap
 
-The launcher first started ZGC with 128 MiB, so that a restart need not clear gigabytes. **That was a mistake,** and set the worst 5 s of [the peak's ramp](where-the-time-goes.md#the-ramp).
+The launcher first started ZGC with 128 MiB, so that a restart need not clear gigabytes. **That was a mistake,** and set the worst 5 s of [the peak's ramp](earlier-runs-at-the-peak.md#the-ramp).
 The parallel collector goes round 768 MiB of huge pages. ZGC goes round its whole heap, in pages of 4 KiB unless the system gives shared memory huge ones. The drills above missed it, since they began with a large heap, and we looked only at their second halves.
 
 Runs K compared the two cures, in this order, on the same machines of EPYC family 26. They had 5,000 ballots a second, 60 ms apart, on 14 servers of six cores and ten replicas of five.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [a fleet](where-the-time-goes.md), five replicas shared their machines with counters. With three sites down those machines were 97 to 99% busy, and every receipt needed them.
+On [a fleet](earlier-runs-at-the-peak.md), five replicas shared their machines with counters. With three sites down those machines were 97 to 99% busy, and every receipt needed them.
 The board's four steps then took 78, 161, 261 and 66 ms at the median, against 30, 97, 179 and 43 when calm.
 
 That work cannot go away. With three sites down, only four authorities are left, so each must verify every ballot in its replica or its counter.

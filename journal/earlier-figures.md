@@ -5,6 +5,32 @@
 A wait is given as p50 / p99 in ms. In 0.4.0's runs on the fleet every JVM started cold, and the same machines' speed moved by up to a third between runs.
 Those ran on commits shortly before 0.4.0, the last of which changed only [her budget](her-budget.md).
 
+## The peak and a rough evening (before 0.7.0)
+
+These are [runs H, B and I](earlier-runs-at-the-peak.md), on older cores with AVX-512. Every promise held in H and B.
+
+| `kestrel-sites-fail` on 221 cores | |
+|---|---|
+| Ballots | 1,724,528 |
+| Healthy wait | 386 / 977, with the ramp |
+| One site cut off: p99 in the first 5 s, and afterwards | 836 and 701 |
+| Three cut off: the same | 1,617 and 899 |
+| p99 of the worst 5 s; the longest wait | 1.9 s, in the ramp; 4.1 s |
+| Connections for a member, mean | 1.7 |
+| Warmed CPU of authorities' servers, replicas and counters, ms | 5.2, 2.3, 0.6 |
+| From the close to the tally | 4.8 s |
+
+`kestrel-rough-evening` on 128 cores is [in that page's table](earlier-runs-at-the-peak.md#the-rough-evening).
+
+**`kestrel-rough-evening` on 221 older cores missed the targets for waits, and did not finish.** Seven of its 32 generators fell far behind, and some of their voters waited over six minutes.
+It was stopped with one still behind, so it has no tally and no verdict on the promises. The table is of the other 25 generators, so it flatters the run. Its waits are from every fourth attempt. [The journal](earlier-runs-at-the-peak.md#at-the-targets-size) has the rest.
+
+| what | target | 25 of 32 generators |
+|---|---|---|
+| Calm wait, from 50 to 70 s | 330 / 400 | 393 / 1,168 |
+| p99 of the worst 5 s; the longest wait in the sample | 1 s; 5 s | **5.1 s; 19 s** |
+| Connections for a visit | 1.1 | **1.6** |
+
 ## The peak on many machines (0.6.0)
 
 `kestrel-sites-fail`: members at home cast 9,000 ballots a second, with round trips of 60 ms that the drill plays. One site is cut off for 25 s, and later three. Each column is one run on the fleet with AVX-512 and `--warm-up`, and every promise held in each.

@@ -99,7 +99,7 @@ Nothing has been measured at the peak rate, or on many machines.
 
 ## Sealers that disagree
 
-On 221 cores, [sites that restarted in turn](where-the-time-goes.md#at-the-targets-size) cost a p99 of 5.1 s, in lines and at sealers. `tight-restarts` plays those faults in virtual time, and gave up to 5.3 s.
+On 221 cores, [sites that restarted in turn](earlier-runs-at-the-peak.md#at-the-targets-size) cost a p99 of 5.1 s, in lines and at sealers. `tight-restarts` plays those faults in virtual time, and gave up to 5.3 s.
 Its slowest members had not waited for a cold sealer. They had their masks from a warm one, and then asked up to four helpers for the last.
 
 A cold authority was between 0.5 and 1 s behind. Servers that had had a line excused it, and a sealer with none gave up. She needs four witnesses, and there were none to find ([B2821](bugs/B2821.md)).

@@ -4,7 +4,7 @@
 
 ## The problem
 
-[Run E](where-the-time-goes.md) made 1.55 handshakes a visit, where the target is 1.1. With three sites down its servers were the bound, so each spare handshake cost receipts.
+[Run E](earlier-runs-at-the-peak.md) made 1.55 handshakes a visit, where the target is 1.1. With three sites down its servers were the bound, so each spare handshake cost receipts.
 These are the servers that a member tried after Cast, from every 20th attempt.
 
 | seconds of run E | what happened | tries | why more than one |

@@ -2,7 +2,7 @@
 
 State: fixed
 
-- **Found by:** [run I](../where-the-time-goes.md#at-the-targets-size) of `kestrel-rough-evening`, whose 32 generators each played 280 voters a second on four cores.
+- **Found by:** [run I](../earlier-runs-at-the-peak.md#at-the-targets-size) of `kestrel-rough-evening`, whose 32 generators each played 280 voters a second on four cores.
 - **How it showed:** Seven fell 21 to 146 s behind or worse, with up to 8.9 connections a visit. One never ended, so the run had no verdict.
 - **Cause:** We took its voters for lean. But the workload has a lie, so all were real, and [B2380](B2380.md)'s fix covers only lean ones.
   Real voters came on time however far behind their loops and their arithmetic were. They took that delay for silent servers, and added tries, which cost more handshakes and sessions.
