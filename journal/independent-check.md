@@ -18,6 +18,7 @@ An [eleventh pass](#the-eleventh-pass) tightened two checks that the tenth had l
 A [twelfth pass](#the-twelfth-pass) passed all 17 scenarios and two with browsers at `d420fbc1`. It found two faults by reading, both fixed.
 A [thirteenth pass](#the-thirteenth-pass) passed all 17 at `4838204f`, and found one small fault in the browser by reading.
 A [check of version 3](#version-3-liars-and-an-upgrade), with liars and an upgrade, ended at `f57515be`. It found two faults in a full service, of which one is open, and no wrong tally, lost receipt or fork.
+[The promises of 0.7.0](#the-promises-of-070) were checked last, at `ea317701`. That found no loss or wrong answer, and one scenario that no longer passes.
 
 ## Method
 
@@ -823,6 +824,57 @@ The first run did not reach that verdict, since the harness forgot `--yes` at th
 **The load was light**, since the cores were short: from none to 18 changes in a round. A long list was played apart, by the script of [B1703](bugs/B1703.md) without its export. The board was lost in the middle of 800 replacements, and was restored. The list was finished, and of three members tried, each old code was refused and each new one voted.
 A third run, with two registrars and a repair after each loss, passed one order and then stuck. The harness had no answer to a doubt about a readmitted member, whose generated name was one letter from others'. It was not repeated.
 Not played: ballots in flight when every replica is lost, which [the limits](../docs/limits.md) exclude, and the help desk, sections, liars and power cuts.
+
+## The promises of 0.7.0
+
+A model that wrote none of the product recorded what members, readers and the registrar sent and got back from real processes. Members used the product's client library, and seven in eight of those at home read lights.
+The checker is Python, shares no code with the product, and is not in this repository. Each run was made once, on up to eight cores of a shared Intel Xeon, with the scalar arithmetic.
+A power cut also took back the writes that had not been synced.
+
+In each of the first five runs the registrar replaced, moved, revoked and added members while some of them voted. Some of her commands were killed and run again. Two copies of her file corrected addresses at once.
+She often lost her file, and went on with the copy from before the first change. At the end that copy had to show every confirmed correction.
+
+| run | commit | faults | ballots | requests | verdict |
+|---|---|---|---|---|---|
+| Three votes on 7 hosts | `52588189` | Two hosts at a time: full disks, stops, a one-way cut, lost data, power cuts. Two power cuts of all | 2,092 | 62,855 | Exact tallies. Two checks of time failed |
+| Two restores, with 7 authorities and 4 replicas | `52588189` | Three replicas and three authorities lost their disks during a list of 30 replacements. Later three replicas lost theirs after the third opening | 970 | 16,152 | Every check held |
+| Two crowds, at 7 authorities on one core | `ea317701` | 1,200 came within seconds, and three authorities and a replica failed. 800 more came just before the deadline, and two nodes were paused | 2,305 | 31,158 | Every check held. Nobody was shut out |
+| Three votes on 4 hosts | `ea317701` | One host at a time: lost data, a stop, a full disk, power cuts. One power cut of all. One vote was extended with a signer down, and one was closed early | 1,448 | 33,639 | Exact tallies. One check of time failed |
+| 7 authorities and 7 replicas, in 19 processes | `ea317701` | Twelve rounds: kills, pauses, power cuts, cut and flapping links, and full, slow, old and lost disks. A power cut of all during the count | 783 | 19,471 | Every check held |
+| A replica returns to a quiet log | `ea317701` | It was cut off three times and paused once | 66 | 390 | Every check held. It had the newest head within 0.7 s |
+| `greedy-liars` | `ea317701` | The scenario's own | 10,235 | not counted | **Did not pass**, and its record was not judged |
+| `liars` | `ea317701` | The scenario's own | not counted | not counted | None. The cores' time ran out just before its audit |
+
+In the first six, every receipted ballot was counted and no other, and every head was of one history. No refusal was false, nobody voted twice, and no confirmed change to the roll was lost.
+
+**The checker can fail.** It found all 17 errors that were planted in a record, one at a time, in two records. They include a changed answer, an early result, a false "no ballot yet", a head that goes back and a lost correction.
+
+**The checks of time.** A look-up may take 4.5 s and a bare post 11.5 s, timed at the client.
+
+- On 7 hosts, 845 of 11,065 took longer. The run shared its cores with the next for its second half, and they were full. Posts through one authority then took up to 17 s.
+  One member pressed Cast 1.7 s before the deadline, and her ballot was not ordered within the 30 s of grace. She was told truly that voting had closed. An extension of that vote had been refused, since the harness gave a short id.
+- On 4 hosts, 300 of 7,891 took longer. All were sent in the first 7 s of the load, while the hosts and three cold clients shared three cores. That run then got seven cores, and none was late again.
+
+So no run on hosts has held these limits from start to end. Short cores are the likely cause, and that is not shown.
+
+**One alarm was the checker's.** A `roll replace` was killed after the board had taken its changes, and before it had written its file. Run again, it replaced those four unprinted codes too, as [the manual](../docs/while-voting.md#codes) allows.
+The checker now allows that only after a kill, and only if the unprinted code was revoked for the printed one.
+
+**In the crowds,** the median wait from Cast was 52 s for the 1,871 members who read lights, and 28 s for the 267 who read none. The longest was 118 s. So a member who ignores the lights passes those who wait at home.
+
+**`greedy-liars` fails in two ways,** and neither is mended. Members got receipts, `audit` and `extend` succeeded under every lie, and the honest authorities had the result.
+
+1. It expects `status` to exit with 0. With three liars of each role no margin is left, so this release exits with 3, as its manual says.
+2. After the count it waited 60 s in vain for a former liar to serve the newest head ([B2900](bugs/B2900.md)). Its restore was therefore not played.
+
+**Not checked:**
+
+- `outages` and `overload`. No run with liars has a verdict, so the exclusion of a wrong opening was not checked.
+- The peak rate, long links, floods, and the order within a crowd.
+- A real fork, secrecy, receipt-freeness, wrong clocks, damaged bytes and upgrades.
+- The voting page, the desk, mail, the control room, rehearsals and the report.
+- Two registrars, `roll repost`, and the loss of more than three journals.
+- A host's limits, erasing, page and lost keys, and more votes than places. One vote was left idle for longer than `--awake-seconds`, but nothing checked that it slept.
 
 ## Not covered
 
