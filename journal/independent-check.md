@@ -862,9 +862,9 @@ The checker now allows that only after a kill, and only if the unprinted code wa
 
 **In the crowds,** the median wait from Cast was 52 s for the 1,871 members who read lights, and 28 s for the 267 who read none. The longest was 118 s. So a member who ignores the lights passes those who wait at home.
 
-**`greedy-liars` fails in two ways,** and neither is mended. Members got receipts, `audit` and `extend` succeeded under every lie, and the honest authorities had the result.
+**`greedy-liars` failed in two ways,** and the second is not mended. Members got receipts, `audit` and `extend` succeeded under every lie, and the honest authorities had the result.
 
-1. It expects `status` to exit with 0. With three liars of each role no margin is left, so this release exits with 3, as its manual says.
+1. It expected `status` to exit with 0. With three liars of each role no margin is left, so this release exits with 3, as its manual says. `33660a1f` lets it take either, and this check did not run it again.
 2. After the count it waited 60 s in vain for a former liar to serve the newest head ([B2900](bugs/B2900.md)). Its restore was therefore not played.
 
 **Not checked:**

@@ -10,4 +10,4 @@ State: open
 - **Cause:** By reading: a replica that lacks a head asks for its signatures, and peers answer through their `RepeatQueue`. That has one envelope under way for each peer. `PeerOutbox.deliver` lets every beat restart its time-out, and never leaves.
   The drill's liar goes on beating for old requests after its lie has ended, so those queues never move. Only the liar's own queues stop. Honest replicas that were cut off or paused had the head within 0.7 s.
 - **Test:** None is marked as expected to fail, since no promise covers a replica that lies. The scenario shows it.
-- **Next:** Give that request a limit that a full link can meet, and end the liar's beats with its lie. Have the scenario expect `status` to exit with 3 while no margin is left.
+- **Next:** Give that request a limit that a full link can meet, and end the liar's beats with its lie.
