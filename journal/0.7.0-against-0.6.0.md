@@ -26,3 +26,71 @@ On a busy host, 2360ace7 [had shown no gain](front-door.md#freezes-in-turn-on-a-
 | Notes on generators that were short of something | 7; 5; 5 | 0; 0; 0 |
 
 Two runs met both targets, and the first missed 1 s by 26 ms. Replicas used more CPU than 0.6.0's in two pairs of three. We did not seek the cause.
+
+## A rough evening
+
+This is `rough-evening`. Every promise held in each run, with 137,419 ballots.
+
+| | 0.6.0 | a945974a |
+|---|---|---|
+| The host took | 74; 5; 2 | 2; 7; 896 |
+| p99 of the worst 5 s, ms | 1,875; 2,101; 1,707 | 1,057; 1,088; 12,334 |
+| The second at which those began | 78 in each | 160; 213; 174 |
+| The same p99 for the hasty, ms | 4,515; 4,769; 3,533 | 1,972; 1,763; 13,743 |
+| Longest wait, ms | 4,711; 5,403; 4,072 | 2,363; 2,159; 18,848 |
+| Healthy p50, ms | 330 in each | 338; 342; 367 |
+| Healthy p99, ms | 748; 747; 743 | 573; 584; 836 |
+| Connections a visit | 1.38; 1.39; 1.38 | 1.21; 1.21; 1.35 |
+| Most who waited at once | 363; 330; 309 | 289; 318; 1,524 |
+| Warmed CPU a ballot: authorities, ms | 15.0; 15.4; 15.0 | 11.1; 11.9; 13.6 |
+| The same: replicas | 12.6; 13.0; 12.8 | 10.0; 10.7; 11.1 |
+| From the close to the tally, s | 1.9; 1.8; 1.9 | 1.9; 1.8; 1.7 |
+| Notes on generators that were short of something | 2; 4; 3 | 3; 0; 9 |
+
+**Every run missed the p99 of 1 s.** In the third, the p99 of a second was over 3 s from 160 to 195 s, while sites were killed in turn. No run of 0.6.0 lost as much to the host, so we cannot say how it would have fared.
+The last casts came at about 265 s with the new build, and at about 325 s with 0.6.0. So 0.6.0's CPU includes a nearly idle minute, and the gain in CPU is somewhat less than it looks.
+
+## Ten times capacity
+
+This is `rig-10x-short`, on the same machine. `rig-10x` takes about nine minutes a run, and was not run. Every promise held in each run.
+
+| | 0.6.0 | a945974a |
+|---|---|---|
+| The host took | 2; 2; 240 | 1; 1; 45 |
+| Ballots | 17,207; 15,098; 12,649 | 20,640; 20,107; 22,387 |
+| Cast over 2 s before the close, and refused | 44,451; 46,560; 49,009 | 41,018; 41,551; 39,271 |
+| Receipts a second: best 20 s | 337; 300; 281 | 423; 404; 470 |
+| The backlog's mean | 285; 247; 209 | 351; 340; 388 |
+| Its lowest 5 s | 193; 153; 93 | 197; 198; 195 |
+| The second at which those fell | 14; 10; 46 | 22; 8; 9 |
+| Its lowest 5 s from 25 to 60 s, in fixed windows | 247; 241; 100 | 336; 302; 322 |
+| Connections a visit | 8.61; 8.85; 9.08 | 1.30; 1.31; 1.32 |
+| Answered within twice strict order and 5 s | 86.6%; 87.5%; 89.4% | 94.1%; 91.4%; 91.5% |
+| p99 to any answer, s; that of strict order was 39 to 41 | 59; 60; 62 | 52; 55; 58 |
+| p50 to a receipt, s | 11.2; 11.8; 9.2 | 14.7; 14.2; 16.7 |
+| Warmed CPU a ballot: authorities, ms | 13.8; 16.0; 21.0 | 11.5; 12.0; 11.3 |
+| The same: replicas | 5.0; 5.9; 7.2 | 3.6; 3.8; 3.3 |
+| From the close to the tally, s | 9.6; 8.9; 8.7 | 10.4; 12.6; 15.1 |
+| Notes on generators that were short of something | 1; 12; 6 | 0; 0; 1 |
+
+**All three targets are missed in every run.** Cold servers are already behind at the 350 a second before the burst, which is where two of the lowest 5 s fell.
+The median wait for a receipt and the time to the tally are longer than 0.6.0's in every pair. More members got receipts, and we did not trace either further.
+
+## The audit and the arithmetic
+
+0.6.0's `LargeRecord` wrote one record of 4.2 million ballots, which both builds read. All six audits printed the same report.
+
+| | 0.6.0 | e21392f5 |
+|---|---|---|
+| The host took | 1; 10; 1 | 0; 0; 0 |
+| The whole audit, s | 32.0; 36.4; 31.3 | 31.9; 29.9; 32.1 |
+| Of that, the entries | 27; 31; 26 | 27; 25; 27 |
+| CPU, s | 930; 1,041; 909 | 925; 861; 925 |
+| `quorate bench` with none absent, µs: the voter | 1,863; 1,784; 1,739 | 1,735; 1,718; 1,789 |
+| A mask | 211; 200; 197 | 112; 114; 112 |
+| The seal | 763; 703; 672 | 717; 694; 701 |
+| Verifying | 140; 138; 135 | 142; 138; 145 |
+| Verifying, with one absent | 230; 241; 245 | 241; 268; 231 |
+| Verifying, with three absent | 306; 304; 310 | 317; 315; 320 |
+
+**The audit is no quicker, and misses its target of 15 s.** Its cores are about 90% busy, and verifying a ballot costs what it did. Only masks became cheaper on this processor.

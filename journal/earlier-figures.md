@@ -175,6 +175,16 @@ The ballot has 18 questions in 9 lanes. An earlier build ran three times, in tur
 
 One release's medians differed by up to 170 ms for the seal, and by up to 440 ms in the other two columns. The sealers already knew who was silent, so none lingered.
 
+## One ballot's arithmetic (0.6.0)
+
+`./quorate bench --absent N`, on one core of an AMD EPYC with AVX2 and no AVX-512. Times are µs, as the median of three runs, which differed by up to four fifths.
+
+| absent authorities | bytes | voter | a mask, at each authority | the seal, at one | verifying |
+|---|---|---|---|---|---|
+| 0 | 2,878 | 1,891 | 215 | 759 | 143 |
+| 1 | 3,438 | 2,382 | 238 | 1,191 | 262 |
+| 3 | 3,214 | 2,361 | 230 | 1,496 | 384 |
+
 ## Prepared sessions (0.6.0)
 
 [Prepared sessions](../docs/spec/authority-api.md#prepared-sessions) move part of the seal to idle time, and save nothing. These are all servers' µs for a ballot of version 3 on one core of an AMD EPYC with AVX2 and no AVX-512, in batches of 18.
