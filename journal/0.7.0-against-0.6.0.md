@@ -94,3 +94,67 @@ The median wait for a receipt and the time to the tally are longer than 0.6.0's 
 | Verifying, with three absent | 306; 304; 310 | 317; 315; 320 |
 
 **The audit is no quicker, and misses its target of 15 s.** Its cores are about 90% busy, and verifying a ballot costs what it did. Only masks became cheaper on this processor.
+
+## After the last changes to the door
+
+Commit ea317701 also has [B2820](bugs/B2820.md)'s and [B2821](bugs/B2821.md)'s fixes. These three workloads ran on one machine, whose host was busier. Every promise held in each run.
+
+### A healthy minute
+
+| | 0.6.0 | ea317701 |
+|---|---|---|
+| The host took | 57; 62; 112 | 48; 224; 122 |
+| Ballots | 30,250; 30,253; 30,257 | 30,258; 30,270; 30,264 |
+| p50, ms | 352; 347; 379 | 354; 354; 362 |
+| p99, ms | 938; 811; 889 | 629; 638; 657 |
+| The same: the hasty | 1,237; 988; 1,107 | 738; 746; 781 |
+| The same: the others | 636; 522; 587 | 431; 457; 478 |
+| p99 of the worst 5 s, ms | 1,340; 985; 1,094 | 687; 723; 736 |
+| Longest wait, ms | 1,858; 1,210; 1,317 | 921; 908; 998 |
+| Connections a visit | 1.07; 1.06; 1.06 | 1.07; 1.07; 1.08 |
+| Warmed CPU a ballot: authorities, ms | 12.4; 12.7; 13.9 | 11.2; 10.0; 10.8 |
+| The same: replicas | 12.4; 12.2; 13.2 | 11.2; 9.8; 10.4 |
+| The same: lights | | 0.07; 0.06; 0.05 |
+| Notes on generators that were short of something | 3; 2; 2 | 0; 0; 0 |
+
+**The servers use 85% of 0.6.0's CPU, where the target was half.** The new build's third drill took 168 s from start to end, and the other five 110 to 122 s. Its waits were like the others', and we do not know where that time went.
+
+### Freezes in turn again
+
+| 36,130 ballots | 0.6.0 | ea317701 |
+|---|---|---|
+| The host took | 38; 135; 75 | 4; 163; 83 |
+| p99 of the worst 5 s, ms | 9,388; 9,404; 11,960 | 851; 1,808; 1,132 |
+| Longest wait, ms | 12,216; 14,396; 16,060 | 1,784; 2,440; 1,997 |
+| Healthy p50, ms | 284; 450; 553 | 85; 151; 158 |
+| Healthy p99, ms | 1,049; 1,570; 1,332 | 256; 410; 383 |
+| Connections a visit | 1.52; 1.52; 1.95 | 1.14; 1.17; 1.15 |
+| Warmed CPU a ballot: authorities, ms | 13.3; 13.3; 14.4 | 12.0; 12.3; 12.4 |
+| The same: replicas | 9.3; 9.0; 9.7 | 9.5; 9.8; 10.7 |
+| Notes on generators that were short of something | 5; 5; 8 | 2; 0; 1 |
+
+Only the run on a quiet host met the p99 of 1 s. Replicas used more CPU than 0.6.0's in every pair.
+
+### Three times capacity
+
+This is `rig-3x` with its close at 100 s, [as before](front-door.md#a-burst-on-three-cores). No generator was short of anything.
+
+| | 0.6.0 | ea317701 |
+|---|---|---|
+| The host took | 1; 160; 26 | 1; 38; 177 |
+| Ballots | 9,660; 10,493; 10,108 | 14,913; 13,321; 9,138 |
+| Cast over 2 s before the close, and refused | 22,147; 21,313; 21,696 | 16,900; 18,490; 22,671 |
+| Receipts a second: best 20 s | 125; 136; 135 | 224; 181; 121 |
+| The backlog's mean | 104; 114; 110 | 176; 150; 99 |
+| Its lowest 5 s | 55; 43; 62 | 59; 68; 52 |
+| The second at which those fell | 14; 26; 11 | 28; 15; 30 |
+| Connections a visit | 9.70; 9.67; 9.64 | 1.32; 1.44; 1.62 |
+| Answered within twice strict order and 5 s | 88.7%; 87.6%; 87.8% | 91.1%; 95.5%; 93.3% |
+| p99 to any answer, s | 85 in each | 62; 69; 71 |
+| p50 to a receipt, s | 16; 16; 15 | 32; 28; 28 |
+| Warmed CPU a ballot: authorities, ms | 20.9; 18.2; 20.1 | 11.7; 15.6; 24.9 |
+| The same: replicas | 15.1; 13.9; 14.6 | 7.2; 9.4; 14.1 |
+| From the close to the tally, s | 8.5; 8.6; 8.4 | 10.3; 8.6; 6.2 |
+
+**The targets for the rate and for connections are missed in every run, and that for order in two.** The new build's third run served fewer members than any of 0.6.0's.
+Its rate fell as the host took more, but 0.6.0's did not in the run that lost nearly as much. We did not record which cores the host took, so we cannot say that it was the cause.
