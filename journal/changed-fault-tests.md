@@ -225,3 +225,6 @@ These verdicts are model-reviewed. The reviewing model made none of the changes,
 | `DeskStepsTest` | A passed deadline is not called a close | Stands. It had asserted [B2861](bugs/B2861.md). The same buttons must be gone. |
 | `QuickStartTest` | ZGC needs `QUORATE_NODES=1` | Stands. It pins the fix of [B2810](bugs/B2810.md), and plays no fault. |
 | Drills with a full disk | A node may stop just after that fault, if its log gives the full disk as the cause | The drill was wrong: [B2880](bugs/B2880.md). Any other stop still breaks the promise. |
+| `DeskPagesTest` | Waits for the code that the desk sends again | Stands. The faults and assertions are the same. It no longer approves a change while another member's code is owed. |
+| `drill independent greedy-liars` | `status` may exit with 3 | Stands. The new 3 is a part of the old 0. |
+| `drill independent outages-SEED` | The officer closes with `--now` | Stands. Four or five authorities are out, so a plain `close` rightly leaves voting open. The draws and limits are the same. |

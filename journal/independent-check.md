@@ -867,9 +867,16 @@ The checker now allows that only after a kill, and only if the unprinted code wa
 1. It expected `status` to exit with 0. With three liars of each role no margin is left, so this release exits with 3, as its manual says. `33660a1f` lets it take either, and this check did not run it again.
 2. After the count it waited 60 s in vain for a former liar to serve the newest head ([B2900](bugs/B2900.md)). Its restore was therefore not played.
 
+**Three more scenarios were run afterwards by one of the authors,** on the same product code, and on eight cores that the test suite also used.
+
+| scenario | verdict |
+|---|---|
+| `liars` | Passed, with 11,241 receipts |
+| `overload` | Passed, with 10,396 receipts |
+| `outages-1` | None. It first stuck at the officer's `close`, which rightly waits while too few authorities are up. With `--now` it played every round, and our limit of 640 s then stopped it before it had judged its record |
+
 **Not checked:**
 
-- `outages` and `overload`. No run with liars has a verdict, so the exclusion of a wrong opening was not checked.
 - The peak rate, long links, floods, and the order within a crowd.
 - A real fork, secrecy, receipt-freeness, wrong clocks, damaged bytes and upgrades.
 - The voting page, the desk, mail, the control room, rehearsals and the report.

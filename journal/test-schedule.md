@@ -48,6 +48,16 @@ Each figure is the user CPU of one run, in seconds, on two cores of a Xeon with 
 
 We had expected Maven's start to matter, and it takes 3 s of a job. A class archive would save a command 0.6 s of 2.1, and was not built. The second verifier's time is its library's arithmetic.
 
+The whole suite then took these times, each in a fresh clone. This was another virtual machine than that of the 18 minutes, so the options are not the whole gain.
+
+| commit | cores | beside it | clock | CPU | verdict |
+|---|---|---|---|---|---|
+| 6edd456e | 24 | other tests | 16.8 min | 307 min | `DeskPagesTest` failed: see below |
+| ea317701 | 24 | a check of the promises, on the other eight cores | 15.5 min | 307 min | Passed |
+| 6158e8a9 | 32 | `scripts/check-installs`, at the start | 10.9 min | 274 min | Passed |
+| c689ca03 | 32 | `drill independent` on eight of them, at a higher priority | 12.8 min | 286 min | Passed |
+| bc0e0fba | 32 | the same, but for a minute and a half | 12.7 min | 300 min | Passed |
+
 ## Priorities
 
 The cores are nearly always full, so each queue has a priority.
@@ -69,6 +79,10 @@ The cores are nearly always full, so each queue has a priority.
 | `notices.test.ts`, one run in four | It assumed that a member's number picks her server, which is now a random draw. We first blamed crowded cores, and only halved the chance. |
 | `relay.test.ts` and `next-person.test.ts`, with three jobs on four cores | A late receipt brought a second post, and Chromium chose not to keep a page. Both are allowed, and the tests now allow them. |
 | `EchoTest`, twice | Real: [B2140](bugs/B2140.md). We first blamed crowded cores, and gave it priority, which did not help. |
+| `ThinLinksTest`, once | Real: [B2761](bugs/B2761.md). |
+| `FarDrillTest`, twice | It needed a member who commits ahead, which a starved machine may not have. Then the drill's own [B2880](bugs/B2880.md). |
+| `DeskPagesTest`, once | It did not expect the code that the desk now [sends again by itself](bugs/B2050.md). |
+| `GreedyLiarsDrillTest`, on two cores | No ballot was cast in its 12 s. It passed on three. |
 
 ## Ports
 

@@ -36,8 +36,9 @@ final class RandomOutages {
       whileVoting(e, drawNodes(e), outage);
     }
     e.awaitMinimumTurnout();
-    // The officer's order needs a board.
-    end(e, e.manifest.definition().faults(), e::close);
+    // The officer's order needs a board. Too few authorities are left for a ballot, so the command
+    // would otherwise wait for the members, and then leave voting open.
+    end(e, e.manifest.definition().faults(), () -> e.close(Closings.ORDER + " --now"));
   }
 
   /** The deadline passes with the first of the count's outages in force. */
