@@ -873,7 +873,7 @@ The checker now allows that only after a kill, and only if the unprinted code wa
 |---|---|
 | `liars` | Passed, with 11,241 receipts |
 | `overload` | Passed, with 10,396 receipts |
-| `outages-1` | None. It first stuck at the officer's `close`, which rightly waits while too few authorities are up. With `--now` it played every round, and our limit of 640 s then stopped it before it had judged its record |
+| `outages-1` | **Failed,** with 14,920 receipts and one complaint. `Comparison` takes the status 3 for a refusal, where it means that voting goes on with no margin. That is not mended. Two earlier runs met our time limits, the first because a plain `close` rightly waits while too few authorities are up |
 
 **Not checked:**
 

@@ -57,6 +57,7 @@ The whole suite then took these times, each in a fresh clone. This was another v
 | 6158e8a9 | 32 | `scripts/check-installs`, at the start | 10.9 min | 274 min | Passed |
 | c689ca03 | 32 | `drill independent` on eight of them, at a higher priority | 12.8 min | 286 min | Passed |
 | bc0e0fba | 32 | the same, but for a minute and a half | 12.7 min | 300 min | Passed |
+| e004742e | 32 | both `drill independent` and `scripts/check-installs` | 13.6 min | 300 min | `relay.test.ts` failed: see below |
 
 ## Priorities
 
@@ -82,6 +83,7 @@ The cores are nearly always full, so each queue has a priority.
 | `ThinLinksTest`, once | Real: [B2761](bugs/B2761.md). |
 | `FarDrillTest`, twice | It needed a member who commits ahead, which a starved machine may not have. Then the drill's own [B2880](bugs/B2880.md). |
 | `DeskPagesTest`, once | It did not expect the code that the desk now [sends again by itself](bugs/B2050.md). |
+| `relay.test.ts`, once: a member who typed her code used two connections | **Not explained, and not mended.** A late answer may rightly have sent her to a second server. The case then passed 40 times on two busy cores. Have it print each connection's requests. |
 | `GreedyLiarsDrillTest`, on two cores | No ballot was cast in its 12 s. It passed on three. |
 
 ## Ports
