@@ -41,7 +41,7 @@ final class Backups {
           }
           Thread.sleep(3000);
           e.voters.arriving(false);
-          e.expectRefusal("status --election election", "joining");
+          e.expectStopped("joining");
 
           e.expectRefusal(restoring(quorum.getFirst(), "refused", "stale"), "entries");
           e.require("mirror election --replicas --saved --out fresh");

@@ -1,5 +1,9 @@
 package org.quorate.lab.independent;
 
+import static org.quorate.lab.independent.LiveElection.both;
+import static org.quorate.lab.independent.StatusExit.NO_MARGIN;
+import static org.quorate.lab.independent.StatusExit.WELL;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +12,8 @@ import java.util.function.BooleanSupplier;
 import org.quorate.lab.independent.Launcher.Ran;
 
 /**
- * Holds what operators are told against what members and readers get meanwhile. It does not work
- * out from the faults which of those ought to be served.
+ * Holds what operators are told against what members and readers get meanwhile, and against the
+ * number of nodes that are left.
  */
 record Comparison(LiveElection e) {
   /** A process that has been cut off for this long must say so. */
@@ -34,19 +38,25 @@ record Comparison(LiveElection e) {
 
   void awaitAllWell() throws Exception {
     e.awaitHealthy(e.machines);
-    e.await("status exits with 0", () -> status().status() == 0);
+    e.await("status exits with 0", () -> StatusExit.of(e.status()) == WELL);
   }
 
   /** Members come only while they are watched, or the roll would run out. */
   void whileVoting(List<Machine> struck, Outage outage) throws Exception {
     e.voters.arriving(true);
-    long from = System.currentTimeMillis();
-    Ran said = status();
     List<Machine> left = e.machines.stream().filter(one -> !struck.contains(one)).toList();
+    List<Machine> back = outage == Outage.WIPED ? healthy(struck) : List.of();
+    long from = System.currentTimeMillis();
+    Ran said = e.status();
+    e.expectStatus(
+        said,
+        promisedWith(both(left, back)),
+        promisedWith(both(left, struck.stream().filter(outage::mayLeaveWorking).toList())),
+        "with %s %s".formatted(struck, outage));
     List<Machine> well = healthyBeside(said, outage.leavesAnswering() ? e.machines : left);
     expectLogs(well);
-    if (said.status() == 0) {
-      e.awaitReceipts("while status exits with 0");
+    if (StatusExit.of(said).goesOn()) {
+      e.awaitReceipts("while status exits with " + said.status());
       e.expect(
           well.containsAll(left), "members vote, yet only " + well + " are healthy of " + left);
       int size = boardSize(well);
@@ -82,20 +92,30 @@ record Comparison(LiveElection e) {
         e.machines.stream()
             .filter(one -> inForce.get(one) == null || inForce.get(one).leavesAnswering())
             .toList();
-    Ran said = status();
+    List<Machine> working = healthy(asked);
+    Ran said = e.status();
     List<Machine> well = healthyBeside(said, asked);
     expectLogs(well);
-    if (said.status() != 0) {
+    if (!StatusExit.of(said).goesOn()) {
       boolean served = comesTrue(NO_COUNT, () -> isServed(asked));
-      Ran again = status();
-      e.note(
-          "readers get a result: %b, and status exits with %d".formatted(served, again.status()));
-      if (again.status() != 0) {
-        e.expect(!served, "readers got the result, yet status said " + again);
+      said = e.status();
+      e.note("readers get a result: %b, and status exits with %d".formatted(served, said.status()));
+      if (served) {
+        e.expectStatus(said, WELL, "after readers got the result");
+      }
+      if (!StatusExit.of(said).goesOn()) {
         return;
       }
     }
-    e.await("readers get a result while status exits with 0", COUNT, () -> isServed(asked));
+    // An authority that is out may have opened before, so there may be more margin than shows.
+    e.expectStatus(said, promisedWith(working), WELL, "with %s healthy".formatted(working));
+    e.await(
+        "readers get a result while status exits with " + said.status(),
+        COUNT,
+        () -> isServed(asked));
+    if (StatusExit.of(said) == NO_MARGIN) {
+      e.expectStatus(e.status(), WELL, "after readers got the result");
+    }
     for (Machine machine : well) {
       if (machine.role.equals("authority")) {
         e.await(
@@ -139,8 +159,13 @@ record Comparison(LiveElection e) {
         .orElse(0);
   }
 
-  private Ran status() throws Exception {
-    return e.run("status --election election");
+  /** With 7 authorities, casting needs as many as the count. */
+  private StatusExit promisedWith(List<Machine> working) {
+    return StatusExit.withSpare(
+        Math.min(
+            working.stream().filter(e.authorities()::contains).count() - Scenario.THRESHOLD,
+            working.stream().filter(e.replicas()::contains).count()
+                - e.manifest.definition().quorum()));
   }
 
   private static boolean comesTrue(Duration within, BooleanSupplier condition)

@@ -131,7 +131,7 @@ final class DiskFaults {
             e.await(replica + " answers", () -> e.headPoller.get(replica, "/status").status() != 0);
           }
           Thread.sleep(5000);
-          e.expectRefusal("status --election election", "joining");
+          e.expectStopped("joining");
           Machine first = some.getFirst();
           e.expectRefusal(
               "replica restore --yes%s --data %s/refused".formatted(first.own(), first), "entries");

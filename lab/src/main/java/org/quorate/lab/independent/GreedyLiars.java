@@ -19,9 +19,6 @@ import org.quorate.lab.independent.Launcher.Ran;
 final class GreedyLiars {
   private static final long EXTENSION_MS = 600_000;
 
-  /** The exit statuses of {@code quorate status} with a margin, and with none. */
-  private static final List<Integer> VOTING_GOES_ON = List.of(0, 3);
-
   /** What authorities 2, 4 and 6 and replicas 2, 5 and 8 do, in turn. */
   private static final List<List<Lie>> ROUNDS =
       List.of(
@@ -49,8 +46,9 @@ final class GreedyLiars {
       Thread.sleep(3000);
       e.awaitReceipts("among the lies " + round);
       e.awaitVoters();
-      Ran status = e.run("status --election election");
-      e.expect(VOTING_GOES_ON.contains(status.status()), "`status` failed among liars: " + status);
+      // Liars that answer nobody use up the margin. Those that send junk answer as honest nodes do.
+      StatusExit best = round.contains(JUNK_BATCHES) ? StatusExit.WELL : StatusExit.NO_MARGIN;
+      e.expectStatus(e.status(), StatusExit.NO_MARGIN, best, "among the lies " + round);
       succeeds(e, "audit election --replicas");
       deadline += EXTENSION_MS;
       e.seen.deadlines.add(deadline);

@@ -34,6 +34,11 @@ enum Outage {
     return this == CALLS_LOST || this == WIPED;
   }
 
+  /** A wiped node may have caught up, and an authority that cannot call still gives masks. */
+  boolean mayLeaveWorking(Machine struck) {
+    return this == WIPED || (this == CALLS_LOST && struck.role.equals("authority"));
+  }
+
   void strike(LiveElection e, List<Machine> some) throws Exception {
     e.note(this + ": " + some);
     switch (this) {
