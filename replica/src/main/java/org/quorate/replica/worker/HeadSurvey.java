@@ -1,6 +1,7 @@
 package org.quorate.replica.worker;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,8 +56,10 @@ public final class HeadSurvey {
     boolean isAnswer(String node, Response reply) throws IOException;
   }
 
+  private record Question(String address, String method, String path, ByteBuffer body) {}
+
   private record Try(
-      Endpoint process, String address, String node, CompletableFuture<Response> reply) {}
+      Endpoint process, Question question, String node, CompletableFuture<Response> reply) {}
 
   private final Manifest manifest;
   private final Network network;
@@ -64,12 +67,16 @@ public final class HeadSurvey {
   private final Duration patience;
   private final Set<String> disbelieved = new HashSet<>();
 
+  /** What named nodes have left unanswered for the whole patience. They get one try at it. */
+  private final Set<Question> waitedOut = new HashSet<>();
+
   /**
    * Checks the names, and asks nobody yet.
    *
    * @param without nodes that need not answer, such as {@code replica-2} or {@code authority-1}.
    *     One that does is still heeded
-   * @param patience how long each process gets, unless it is named and refuses the connection
+   * @param patience how long each process gets for each question, unless it is named and refuses
+   *     the connection
    */
   public HeadSurvey(
       Manifest manifest, Network network, Collection<String> without, Duration patience) {
@@ -168,8 +175,7 @@ public final class HeadSurvey {
     for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
       for (Endpoint server : book.servers(j)) {
         if (!asked.contains(server)) {
-          var reply = network.send(server, question(), BETWEEN_TRIES);
-          tries.add(new Try(server, server.address(), "authority-" + j, reply));
+          tries.add(send(server, "authority-" + j, question(), BETWEEN_TRIES));
         }
       }
     }
@@ -200,8 +206,7 @@ public final class HeadSurvey {
       Map<Endpoint, Try> latest = new LinkedHashMap<>();
       silent.forEach(
           (process, node) -> {
-            String address = Directory.addressOf(network, process);
-            open.add(new Try(process, address, node, network.send(process, question.get(), limit)));
+            open.add(send(process, node, question.get(), limit));
             latest.put(process, open.getLast());
           });
       // Copies, since the wait cancels what is still open.
@@ -214,6 +219,7 @@ public final class HeadSurvey {
             && reader.isAnswer(ended.node(), reply.get())
             && !Directory.lacksNotices(network, ended.process(), reply.get())) {
           heard.add(ended.process());
+          waitedOut.remove(ended.question());
         }
       }
       silent = new LinkedHashMap<>(processes.get());
@@ -224,9 +230,14 @@ public final class HeadSurvey {
         continue;
       }
       boolean late = System.nanoTime() - giveUpAt > 0;
+      List<Try> unanswered = silent.keySet().stream().map(latest::get).toList();
       boolean gone =
-          silent.keySet().stream().map(latest::get).allMatch(one -> wasRefused(one.reply()));
+          unanswered.stream()
+              .allMatch(one -> wasRefused(one.reply()) || waitedOut.contains(one.question()));
       if (without.containsAll(silent.values()) && (gone || late)) {
+        if (late) {
+          unanswered.forEach(one -> waitedOut.add(one.question()));
+        }
         return;
       }
       if (late) {
@@ -236,8 +247,15 @@ public final class HeadSurvey {
     }
   }
 
+  private Try send(Endpoint process, String node, Request request, Duration limit) {
+    String address = Directory.addressOf(network, process);
+    var asked =
+        new Question(address, request.method(), request.path(), ByteBuffer.wrap(request.body()));
+    return new Try(process, asked, node, network.send(process, request, limit));
+  }
+
   private boolean hasMoved(Try tried) {
-    return !tried.address().equals(Directory.addressOf(network, tried.process()));
+    return !tried.question().address().equals(Directory.addressOf(network, tried.process()));
   }
 
   /** Whether a request has failed because no such process runs, and not because one is slow. */
