@@ -729,4 +729,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2820](B2820.md) | Servers with slack asked every reader for a hello at the peak | fixed |
 | [B2821](B2821.md) | A slow authority that only some sealers excused sent a crowd to helpers | fixed |
 | [B2880](B2880.md) | A drill counts a node as crashed if its full disk stops it just after the fault | fixed |
-| [B2900](B2900.md) | A replica that once beat for ever gets no head on a quiet log | open |
+| [B2900](B2900.md) | A replica that once beat for ever gets no head on a quiet log | fixed |
+| [B2940](B2940.md) | A restore waits twice for each answer of a node that it may go without | fixed |

@@ -2,8 +2,10 @@ package org.quorate.net;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.base.Tasks;
 
 /**
@@ -28,6 +30,12 @@ public final class Heartbeats {
   /** For a client that ignores beats. They do not prolong its request. */
   public Heartbeats() {
     beats = null;
+  }
+
+  /** For a client that listens to so many beats. One more fails its request. */
+  public static Heartbeats upTo(int most) {
+    AtomicInteger heard = new AtomicInteger();
+    return new Heartbeats(_ -> Require.that(heard.incrementAndGet() <= most, "it only beats"));
   }
 
   public boolean hearsBeats() {

@@ -195,6 +195,16 @@ class HeartbeatsTest {
   }
 
   @Test
+  void aBeatTooManyFailsItsRequestAndTheServerIsTold() throws Exception {
+    var call = peer.send(to, Request.get("/").withHold(Heartbeats.upTo(0)), PATIENT);
+    Held one = held.take();
+    one.hold().beat(new byte[1]);
+    var failure = assertThrows(CompletionException.class, call::join);
+    assertTrue(failure.getMessage().contains("it only beats"), failure.getMessage());
+    one.awaitLeaving();
+  }
+
+  @Test
   void beatsThatEndWithNoAnswerAreAFailure() throws Exception {
     var call = sendHeld(member);
     held.take().answer().complete(new Response(200, HeldAnswer.TYPE, new byte[] {1, 9}, Map.of()));

@@ -42,9 +42,10 @@ final class PeerOutbox implements Outbox {
     repeats.get(replica - 1).add(envelope);
   }
 
+  /** A sequencer answers at once, so one that beats lies, and gains no time by it. */
   private CompletableFuture<?> deliver(Endpoint to, Envelope envelope) {
     return peers.ask(
-        to, Request.post(path, envelope.encode()).withHold(new Heartbeats(_ -> {})), TIMEOUT);
+        to, Request.post(path, envelope.encode()).withHold(Heartbeats.upTo(0)), TIMEOUT);
   }
 
   private static long millis() {

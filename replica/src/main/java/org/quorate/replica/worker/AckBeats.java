@@ -4,10 +4,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.quorate.base.Futures;
-import org.quorate.base.Require;
 import org.quorate.net.Handler;
 import org.quorate.net.Heartbeats;
 import org.quorate.net.Response;
@@ -33,8 +31,7 @@ final class AckBeats {
 
   /** For the origin's request. */
   static Heartbeats listening() {
-    AtomicInteger heard = new AtomicInteger();
-    return new Heartbeats(_ -> Require.that(heard.incrementAndGet() <= MOST, "it only beats"));
+    return Heartbeats.upTo(MOST);
   }
 
   Handler around(Handler acks) {
