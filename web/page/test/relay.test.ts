@@ -20,21 +20,18 @@ import { FRESH } from "../src/protocol/fresh-slot.ts";
 import { decodeScalar, encodeScalars, Point, randomScalar, sign } from "../src/protocol/group.ts";
 import { encodeTicket, readGreeting } from "../src/protocol/line.ts";
 import { UnwrapKey } from "../src/protocol/relay.ts";
-import { answer, cast, newDevice, press, untilChecked } from "./support/browser.ts";
+import { answer, cast, press, untilChecked } from "./support/browser.ts";
 import type { NodeName } from "./support/cluster.ts";
 import { type Meddler, manifestOf } from "./support/member.ts";
-import { eventually, java, quorate, ROOT } from "./support/programs.ts";
+import { eventually, quorate } from "./support/programs.ts";
 import { ALL, ANSWERS, absentFor, flipped, others, relayElection } from "./support/relay.ts";
 import { FRAME_BYTES } from "./support/sealer.ts";
-
-/** In milliseconds. On so slow a link no reply is overdue just because this machine is busy. */
-const ROUND_TRIP = 700;
-const SLOW_LINK = {
-  offline: false,
-  downloadThroughput: -1,
-  uploadThroughput: -1,
-  latency: ROUND_TRIP,
-};
+import {
+  deviceOnSlowLink,
+  type Sent,
+  twinOnSlowLink,
+  withWholeAnswers,
+} from "./support/slow-link.ts";
 
 const { cluster, browser, addressOf, newMember, comes, changeNotes, changeDelivery } =
   relayElection();
@@ -52,52 +49,52 @@ async function unwantedBy(member: Member): Promise<number[]> {
   return absent.filter((j) => !wanted.includes(j));
 }
 
-test("the page sends what a drill's voter at home sends, on one connection", async () => {
-  const twin = java(
-    `${ROOT}web/page/test/support/Twin.java`,
-    ...[cluster.election, at(cluster.codes, newMember()), String(ROUND_TRIP)],
-  );
-  const page = await newDevice(browser());
-  // The twin takes no time to read, so neither asks for the hours again.
-  await page.clock.setFixedTime(Date.now());
-  const devtools = await page.context().newCDPSession(page);
-  await devtools.send("Network.enable");
-  await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
-  const log: string[] = [];
-  const connections = new Map<number, string>();
-  const sealerOf = (lines: string[]) => at(at(lines, 0).split(" "), 1);
-  // The browser's own log, which would show a preflight too.
-  devtools.on("Network.requestWillBeSent", ({ request: { method, url, postDataEntries } }) => {
-    const { protocol, host, pathname } = new URL(url);
-    const size = Buffer.from(postDataEntries?.[0]?.bytes ?? "", "base64").length;
-    if (protocol === "https:") log.push(`${method} ${host} ${pathname} ${size}`);
-  });
-  devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
-    if (url.startsWith("https:") && new URL(url).host === sealerOf(log))
-      connections.set(connectionId, url);
-  });
-  // She acts only when the page has done all that it can, as the twin does.
-  await page.goto(`${cluster.site}#${at(cluster.codes, newMember())}`);
-  await untilChecked(page);
-  for (const yes of [true, false]) {
-    if (!yes) await press(page, "Change my answers");
-    log.push("review");
-    await Promise.all([page.waitForResponse("**/respond"), answer(page, () => yes)]);
-  }
-  log.push("cast");
-  await cast(page);
-  log.push("Receipt");
+/** Up to her post. After that, her audit or a word that the board is late may take her elsewhere. */
+function assertOneConnection(requests: Sent[]): void {
+  const posted = requests.findIndex(({ path }) => path === "/ballots");
+  const own = requests.filter(({ host }, i) => i <= posted || host === at(requests, 0).host);
+  const connections = new Set(own.map(({ connection }) => connection));
+  assert.ok(connections.size === 1 && !connections.has(undefined), JSON.stringify(requests));
+}
 
-  // Her sealer is random. Once she has posted, a late receipt or her audit takes her to other nodes.
+const newCode = () => at(cluster.codes, newMember());
+
+test("the page sends what a drill's voter at home sends, on one connection", async () => {
+  const manifest = manifestOf(cluster);
+  const twin = withWholeAnswers(manifest, (hear) =>
+    twinOnSlowLink(cluster.election, newCode(), hear),
+  );
+  const { log, requests } = await withWholeAnswers(manifest, async (hear) => {
+    const log: string[] = [];
+    const requests: Sent[] = [];
+    const page = await deviceOnSlowLink(browser(), hear, (sent) => {
+      requests.push(sent);
+      log.push(`${sent.method} ${sent.host} ${sent.path} ${sent.size}`);
+    });
+    // She acts only when the page has done all that it can, as the twin does.
+    await page.goto(`${cluster.site}#${newCode()}`);
+    await untilChecked(page);
+    for (const yes of [true, false]) {
+      if (!yes) await press(page, "Change my answers");
+      log.push("review");
+      await Promise.all([page.waitForResponse("**/respond"), answer(page, () => yes)]);
+    }
+    log.push("cast");
+    await cast(page);
+    log.push("Receipt");
+    return { log, requests };
+  });
+
+  // Her sealer is random. Once she has posted, a late board or her audit takes her to other nodes.
   const plain = (lines: string[]) => {
-    const sealer = sealerOf(lines);
+    const sealer = at(at(lines, 0).split(" "), 1);
     const last = lines.length - 1;
     const posted = lines.findIndex((line) => line.includes("/ballots"));
     const own = lines.filter((line, i) => i <= posted || line.includes(sealer) || i === last);
     return own.map((line) => line.replace(sealer, "sealer").replace(/hello\/\d+/, "hello/I"));
   };
   const review = ["review", ...["open", "commit", "respond"].map((s) => `POST sealer /ahead/${s}`)];
-  assert.deepEqual(plain(log), plain((await twin).trim().split("\n")));
+  assert.deepEqual(plain(log), plain(await twin));
   assert.deepEqual(
     plain(log).map((line) => line.replace(/ \d+$/, "")),
     [
@@ -107,33 +104,22 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
       ...["cast", "POST sealer /ballots", "Receipt"],
     ],
   );
-  assert.equal(connections.size, 1, JSON.stringify([...connections]));
+  assertOneConnection(requests);
 });
 
 test("a member who types her code uses the connection that told her the hours", async () => {
-  const page = await newDevice(browser());
-  const devtools = await page.context().newCDPSession(page);
-  await devtools.send("Network.enable");
-  await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
-  const connections = new Set<number>();
-  let sealer: string | undefined;
-  let hasMovedOn = false;
-  // Once she has a seal, a late receipt or her audit may take her to other nodes.
-  devtools.on("Network.requestWillBeSent", ({ request: { url } }) => {
-    const { protocol, host } = new URL(url);
-    hasMovedOn ||= protocol === "https:" && host !== (sealer ?? host);
+  const requests = await withWholeAnswers(manifestOf(cluster), async (hear) => {
+    const requests: Sent[] = [];
+    const page = await deviceOnSlowLink(browser(), hear, (sent) => requests.push(sent));
+    await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
+    await page.getByLabel("Voting code").fill(newCode());
+    await press(page, "Continue");
+    await untilChecked(page);
+    await answer(page, () => true);
+    await cast(page);
+    return requests;
   });
-  devtools.on("Network.responseReceived", ({ response: { url, connectionId } }) => {
-    if (url.startsWith("https:") && !hasMovedOn) connections.add(connectionId);
-    if (url.endsWith("/respond")) sealer ??= new URL(url).host;
-  });
-  await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
-  await page.getByLabel("Voting code").fill(at(cluster.codes, newMember()));
-  await press(page, "Continue");
-  await untilChecked(page);
-  await answer(page, () => true);
-  await cast(page);
-  assert.equal(connections.size, 1);
+  assertOneConnection(requests);
 });
 
 test("she casts while three authorities and the first replica asked lie", async (t) => {

@@ -1,5 +1,6 @@
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -16,6 +17,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
@@ -23,7 +25,8 @@ import org.quorate.voter.visit.Observer;
 
 /**
  * Plays one of a drill's voters at home on a slow link: she arrives, reviews, changes her answers,
- * reviews again and casts. It prints her acts, and each request as method, address, path and size.
+ * reviews again and casts. It prints her acts, each request as method, address, path and size, and
+ * each answer as path, status, the look-up's word and the body.
  * Arguments: the election folder, her code, and the link's round trip in milliseconds.
  */
 final class Twin {
@@ -42,19 +45,19 @@ final class Twin {
       SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
       VotingClient home = client.atHome(link, roundTrip);
       boolean[] answers = manifest.parameters().layout().unmarked();
-      CompletableFuture<Boolean> checked = new CompletableFuture<>();
+      CompletableFuture<Boolean> greeted = new CompletableFuture<>();
       Observer observer =
           new Observer() {
             @Override
             public void delayed(Delay delay, int quote) {}
 
             @Override
-            public void foundNoBallot() {
-              checked.complete(true);
+            public void greeted(Ticket ticket) {
+              greeted.complete(true);
             }
           };
       Visit visit = home.arrive(Credential.parse(manifest, args[1]), observer);
-      checked.get(1, TimeUnit.MINUTES);
+      greeted.get(1, TimeUnit.MINUTES);
       for (int review = 0; review < 2; review++) {
         answers[0] = !answers[0];
         System.out.println("review");
@@ -76,6 +79,12 @@ final class Twin {
       return real.send(to, request, timeout)
           .thenApplyAsync(
               reply -> {
+                System.out.printf(
+                    "answer %s %d %s %s%n",
+                    request.path(),
+                    reply.status(),
+                    reply.headers().get("look-up"),
+                    Base64.getEncoder().encodeToString(reply.body()));
                 answered.add(request.path());
                 return reply;
               },
@@ -91,9 +100,10 @@ final class Twin {
       throw new UnsupportedOperationException();
     }
 
+    /** Her alarms never ring, so no answer is overdue just because this machine is busy. */
     @Override
     public Cancel after(Duration delay, Runnable task) {
-      return real.after(delay, task);
+      return delay.isPositive() ? () -> {} : real.after(delay, task);
     }
 
     @Override

@@ -1,0 +1,133 @@
+// Visits over a slow link, in which a busy machine cannot change what she sends.
+import assert from "node:assert/strict";
+import type { Browser, CDPSession, Page } from "playwright-core";
+import { readAnswer } from "../../src/client/held-answer.ts";
+import { MAX_REPLY_BYTES, type Reply, replyOf } from "../../src/client/network.ts";
+import { at, times } from "../../src/protocol/bytes.ts";
+import type { Manifest } from "../../src/protocol/manifest.ts";
+import { readOpened } from "../../src/protocol/relay.ts";
+import { newDevice } from "./browser.ts";
+import { java, ROOT } from "./programs.ts";
+
+/** In milliseconds. */
+const ROUND_TRIP = 700;
+const SLOW_LINK = {
+  offline: false,
+  downloadThroughput: -1,
+  uploadThroughput: -1,
+  latency: ROUND_TRIP,
+};
+
+const MOST_VISITS = 8;
+
+/** Stops the worker's clock, and moves it on by one round trip. */
+const ONE_TRIP_LATER = `{
+  const later = performance.now() + ${ROUND_TRIP};
+  performance.now = () => later;
+}`;
+
+/** Is told of each answer that she gets. */
+export type Hear = (path: string, reply: Reply) => void;
+
+/** What a server left out of a good answer, since another node was late. She must then ask for more. */
+function leftOut(manifest: Manifest, path: string, reply: Reply): string | undefined {
+  if (reply.status !== 200) return undefined;
+  if (path.endsWith("/look-up") && !reply.foundNoBallot) return "the board's word";
+  const opened = path.includes("/open") && readOpened(manifest, reply.body);
+  if (!opened) return undefined;
+  const all = times(manifest.authorities.length, (i) => i + 1);
+  const late = all.filter((j) => !opened.delivery.notes.has(j));
+  return late.length > 0 ? `the notes of ${late}` : undefined;
+}
+
+/** Gives the first visit whose answers are whole. What she sends has no say in that. */
+export async function withWholeAnswers<T>(manifest: Manifest, visit: (hear: Hear) => Promise<T>) {
+  const lacks: string[] = [];
+  while (lacks.length < MOST_VISITS) {
+    const outcome = await new Promise<{ lack: string } | { result: T }>((give, fail) => {
+      const hear: Hear = (path, reply) => {
+        const lack = leftOut(manifest, path, reply);
+        if (lack) give({ lack });
+      };
+      visit(hear).then((result) => give({ result }), fail);
+    });
+    if ("result" in outcome) return outcome.result;
+    lacks.push(outcome.lack);
+  }
+  assert.fail(`no visit had whole answers. They lacked ${lacks.join("; ")}`);
+}
+
+export interface Sent {
+  readonly method: string;
+  readonly host: string;
+  readonly path: string;
+  readonly size: number;
+  /** Chromium's number for it, once an answer has begun. */
+  connection?: number;
+}
+
+/** The browser's own log of requests to nodes, which would show a preflight too. */
+function watchRequests(devtools: CDPSession, onSent: (request: Sent) => void): void {
+  const all = new Map<string, Sent>();
+  devtools.on("Network.requestWillBeSent", ({ requestId, request }) => {
+    const { protocol, host, pathname: path } = new URL(request.url);
+    if (protocol !== "https:") return;
+    const size = Buffer.from(request.postDataEntries?.[0]?.bytes ?? "", "base64").length;
+    const sent = { method: request.method, host, path, size };
+    all.set(requestId, sent);
+    onSent(sent);
+  });
+  devtools.on("Network.responseReceived", ({ requestId, response }) => {
+    const sent = all.get(requestId);
+    if (sent) sent.connection = response.connectionId;
+  });
+}
+
+/**
+ * By her clock each request to a node takes one round trip, however late its answer is. No time
+ * passes otherwise, so she does not ask for the hours again.
+ */
+export async function deviceOnSlowLink(browser: Browser, hear: Hear, onSent: (it: Sent) => void) {
+  const page = await newDevice(browser);
+  await page.addInitScript(`Date.now = () => ${Date.now()}`);
+  const devtools = await page.context().newCDPSession(page);
+  await devtools.send("Network.enable");
+  await devtools.send("Network.emulateNetworkConditions", SLOW_LINK);
+  await devtools.send("Fetch.enable", { patterns: [{ urlPattern: "https://*" }] });
+  watchRequests(devtools, onSent);
+  devtools.on("Fetch.requestPaused", ({ requestId }) =>
+    whileOpen(page, async () => {
+      await at(page.workers(), 0).evaluate(ONE_TRIP_LATER);
+      // This fails if she has left the request meanwhile.
+      await devtools.send("Fetch.continueRequest", { requestId }).catch(() => {});
+    }),
+  );
+  page.on("requestfinished", (request) =>
+    whileOpen(page, async () => {
+      const response = (await request.response()) ?? assert.fail(request.url());
+      if (!request.url().match(/\/(open|look-up)$/)) return;
+      const head = { status: response.status(), headers: response.headers() };
+      const body = new Response(Uint8Array.from(await response.body()), head);
+      hear(
+        new URL(request.url()).pathname,
+        replyOf(await readAnswer(body, MAX_REPLY_BYTES, () => {})),
+      );
+    }),
+  );
+  return page;
+}
+
+const whileOpen = (page: Page, step: () => Promise<void>) =>
+  step().catch((error) => page.isClosed() || Promise.reject(error));
+
+/** The acts and requests of Java's member on such a link, as Twin.java prints them. */
+export async function twinOnSlowLink(election: string, code: string, hear: Hear) {
+  const twin = `${ROOT}web/page/test/support/Twin.java`;
+  const lines = (await java(twin, election, code, String(ROUND_TRIP))).trim().split("\n");
+  for (const [word, path = "", status, lookUp, body = ""] of lines.map((it) => it.split(" "))) {
+    if (word !== "answer") continue;
+    const bytes = Uint8Array.from(Buffer.from(body, "base64"));
+    hear(path, { status: Number(status), foundNoBallot: lookUp === "no-ballot", body: bytes });
+  }
+  return lines.filter((line) => !line.startsWith("answer "));
+}
