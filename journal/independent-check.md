@@ -862,7 +862,7 @@ The checker now allows that only after a kill, and only if the unprinted code wa
 
 **In the crowds,** the median wait from Cast was 52 s for the 1,871 members who read lights, and 28 s for the 267 who read none. The longest was 118 s. So a member who ignores the lights passes those who wait at home.
 
-**`greedy-liars` failed in two ways,** and the second is not mended. Members got receipts, `audit` and `extend` succeeded under every lie, and the honest authorities had the result.
+**`greedy-liars` failed in two ways,** and the release did not mend the second. Members got receipts, `audit` and `extend` succeeded under every lie, and the honest authorities had the result.
 
 1. It expected `status` to exit with 0. With three liars of each role no margin is left, so this release exits with 3, as its manual says. `33660a1f` lets it take either, and this check did not run it again.
 2. After the count it waited 60 s in vain for a former liar to serve the newest head ([B2900](bugs/B2900.md)). Its restore was therefore not played.
@@ -873,7 +873,7 @@ The checker now allows that only after a kill, and only if the unprinted code wa
 |---|---|
 | `liars` | Passed, with 11,241 receipts |
 | `overload` | Passed, with 10,396 receipts |
-| `outages-1` | **Failed,** with 14,920 receipts and one complaint. `Comparison` takes the status 3 for a refusal, where it means that voting goes on with no margin. That is not mended. Two earlier runs met our time limits, the first because a plain `close` rightly waits while too few authorities are up |
+| `outages-1` | **Failed,** with 14,920 receipts and one complaint. `Comparison` takes the status 3 for a refusal, where it means that voting goes on with no margin. It was [mended after the release](#two-scenarios-mended-after-070). Two earlier runs met our time limits, the first because a plain `close` rightly waits while too few authorities are up |
 
 **Not checked:**
 
@@ -882,6 +882,33 @@ The checker now allows that only after a kill, and only if the unprinted code wa
 - The voting page, the desk, mail, the control room, rehearsals and the report.
 - Two registrars, `roll repost`, and the loss of more than three journals.
 - A host's limits, erasing, page and lost keys, and more votes than places. One vote was left idle for longer than `--awake-seconds`, but nothing checked that it slept.
+
+## Two scenarios, mended after 0.7.0
+
+**The exit code of `status`.** `Comparison` took every code but 0 for a refusal. `backups` and `empty-quorum` would likewise have taken 3, or a crash, for the refusal that they expect. `StatusExit` now owns the codes' meaning, and any other code ends the scenario.
+
+| state | code expected |
+|---|---|
+| Voting, with nodes killed, paused or cut off, or replicas that cannot call | Exactly the one for the nodes that are left: 1 with too few, 3 with just enough, and otherwise 0. With 0 or 3, members must get receipts |
+| Voting, with authorities that cannot call, or wiped nodes that are not yet healthy | From the code without those nodes to the code with them, since they may work |
+| Counting | 1 only while readers get no result. 3 only if the healthy nodes have no margin, and then 0 once readers get the result |
+| Three liars of each role that answer nobody | 3. In the round of `junk-batches` they do answer, so 0 is allowed too |
+| A quorum of replicas is `joining` | 1 |
+
+**`greedy-liars`** needed two changes to the product, and none to its liars or limits. The fix of [B2900](bugs/B2900.md) let it reach its restore, which then took too long ([B2940](bugs/B2940.md)).
+
+These are all the runs, by the changes' author, on eight cores of a busy Intel Xeon. Tests or another scenario shared those cores at times.
+
+| scenario | code | verdict |
+|---|---|---|
+| `greedy-liars` | Before B2940's fix | **Failed** in 800 s, with 9,465 receipts. Its one complaint was that `replica restore` was killed after 120 s |
+| `outages-1` | Before B2940's fix | Passed in 670 s, with 14,364 receipts |
+| `deadline-outages-1` | Before B2940's fix | None. It was stopped during its set-up, to free the cores |
+| `greedy-liars` | `31f8cabe` | Passed in 751 s, with 9,207 receipts. The restore took 86 s, and the mirror before it 105 s of its 120 |
+| `deadline-outages-1` | `31f8cabe` | Passed in 305 s, with 345 receipts |
+| `empty-quorum` | `31f8cabe` | Passed in 184 s, with 8,791 receipts |
+| `backups` | `31f8cabe` | Passed in 237 s, with 4,226 receipts |
+| `outages-1` | `31f8cabe` | **Failed** in 171 s. The shell that had started it ended while five nodes were paused, and just those five then ended by SIGHUP. Linux sends that to a process group that is orphaned while a member is stopped |
 
 ## Not covered
 
