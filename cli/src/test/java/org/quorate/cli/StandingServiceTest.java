@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -169,7 +170,6 @@ class StandingServiceTest {
     Endpoint peerPort = new Endpoint(board.sequencer(), pin);
     assertEquals(200, healthAs(two, peerPort));
     assertThrows(IOException.class, () -> healthAs(one, peerPort));
-    two.cast(0, two.code(1), "no");
     assertTicketAndMaskAreOnlyGoodIn(one, two.manifest());
     assertAmendmentIsOnlyGoodIn(one, two);
   }
@@ -198,6 +198,7 @@ class StandingServiceTest {
     assertArrayEquals(new boolean[] {true, false}, Schnorr.verifyAll(claims.toList()));
   }
 
+  /** Nobody has voted in the other yet, or the log might refuse it before a signature is read. */
   private static void assertAmendmentIsOnlyGoodIn(Vote one, Vote two) throws IOException {
     one.command(0, "roll", "revoke", "05", "--secret", one.secret());
     int member = Credential.parse(one.manifest(), one.code(4)).member();
@@ -207,6 +208,14 @@ class StandingServiceTest {
       await(network, one, post, 200);
       await(network, two, post, 422);
     }
+    Manifest other = two.manifest();
+    String atTheSameIndex =
+        IntStream.range(0, other.definition().members())
+            .mapToObj(two::code)
+            .filter(code -> Credential.parse(other, code).member() == member)
+            .findAny()
+            .orElseThrow();
+    two.cast(0, atTheSameIndex, "no");
   }
 
   private static Response await(Network network, Vote vote, Request request, int status)
