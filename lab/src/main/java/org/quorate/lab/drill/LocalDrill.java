@@ -36,6 +36,9 @@ public final class LocalDrill {
   public interface Voters {
     List<LoadSummary.WithHistory> play(Instant start, Consumer<String> say)
         throws IOException, InterruptedException;
+
+    /** As {@link Stage#holdClose}. */
+    default void holdClose() throws InterruptedException {}
   }
 
   private LocalDrill() {}
@@ -126,8 +129,7 @@ public final class LocalDrill {
     lines.accept("Voting starts at " + start);
     PlannedDeadline deadline = workload.deadline();
     if (deadline != null) {
-      Instant due = start.plusMillis(Math.round(deadline.atS() * 1000));
-      rig.cluster().setClocks(Duration.between(due, rig.manifest().definition().closes()));
+      setClocks(rig, start, rig.manifest().definition().closes(), deadline.atS());
     }
     List<Tracer> tracers = rig.trace(generators, start);
     try (FaultPlayer faults =
@@ -141,14 +143,21 @@ public final class LocalDrill {
             new Background<>("load", () -> voters.play(start, say))) {
       var officerKey = rig.election().officerKeys().signing();
       return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
-          .run(new ThisMachine(rig, load, faults, meter, tracers), out, notes);
+          .run(new ThisMachine(rig, start, voters, load, faults, meter, tracers), out, notes);
     } finally {
       tracers.forEach(Tracer::close);
     }
   }
 
+  private static void setClocks(LocalRig rig, Instant start, Instant shown, double atS)
+      throws IOException {
+    rig.cluster().setClocks(Duration.between(start.plusMillis(Math.round(atS * 1000)), shown));
+  }
+
   private record ThisMachine(
       LocalRig rig,
+      Instant start,
+      Voters voters,
       Background<List<LoadSummary.WithHistory>> load,
       FaultPlayer faults,
       UsageMeter meter,
@@ -158,6 +167,16 @@ public final class LocalDrill {
     @Override
     public void awaitVoters() throws IOException, InterruptedException {
       load.join();
+    }
+
+    @Override
+    public void holdClose() throws InterruptedException {
+      voters.holdClose();
+    }
+
+    @Override
+    public void setClocks(Instant shown, double atS) throws IOException {
+      LocalDrill.setClocks(rig, start, shown, atS);
     }
 
     @Override

@@ -26,7 +26,8 @@ class AmendmentDrillTest {
           """
           'amend_share': 0.4, 'repeat_share': 0.05,
           'question_kinds': [{'abstain_share': 0.1}, {'options': 4, 'choose': 2}],
-          'deadline': {'at_s': 9, 'extend_at_s': 10, 'extend_to_s': 26}, 'faults': [
+          'deadline': {'at_s': 9, 'extend_at_s': 10, 'extend_to_s': 26, 'after_voters': true},
+          'faults': [
             {'at_s': 3, 'for_s': 1, 'kind': 'pause', 'target': 'replica:leader'},
             {'at_s': 5, 'for_s': 1, 'kind': 'rollback', 'target': 'authority:3', 'age_s': 2},
             {'at_s': 8, 'for_s': 4, 'kind': 'kill', 'target': 'replica:1'},

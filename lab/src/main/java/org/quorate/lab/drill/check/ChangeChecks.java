@@ -60,7 +60,7 @@ record ChangeChecks(Workload workload, Observations seen, RecordFacts record, Bi
     Violations found =
         new Violations("deadline-kept", "Voting ends as it was meant to, after any extension.");
     PlannedDeadline planned = workload.deadline();
-    long movedMs = planned == null ? 0 : Math.round((planned.lastS() - planned.atS()) * 1000);
+    long movedMs = planned == null ? 0 : planned.movedMs();
     if (record.changes().extendedByMs() != movedMs) {
       found.add(
           "the log moves the deadline by %d ms, not %d", record.changes().extendedByMs(), movedMs);

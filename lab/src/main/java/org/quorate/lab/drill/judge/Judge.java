@@ -39,6 +39,7 @@ import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.time.Breakdown;
 import org.quorate.lab.drill.time.MachineTrace;
 import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.PlannedDeadline;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
@@ -54,6 +55,9 @@ public record Judge(
 
   /** The count is given up once no node's state has changed for this long. */
   private static final int PATIENCE_MS = 60_000;
+
+  /** Clocks that are put forward then run into the deadline by themselves for this long. */
+  private static final double LEAD_S = 3;
 
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -148,8 +152,9 @@ public record Judge(
   }
 
   private boolean close(Stage stage, Officer officer) throws IOException, InterruptedException {
-    if (workload.deadline() != null) {
-      officer.awaitDeadlineAndTally(workload.closesS(), say);
+    PlannedDeadline deadline = workload.deadline();
+    if (deadline != null) {
+      officer.awaitDeadlineAndTally(settle(deadline, stage, officer), say);
       return true;
     }
     Double closeAtS = workload.closeAtS();
@@ -157,9 +162,26 @@ public record Judge(
       stage.awaitVoters();
     } else {
       clock.sleepUntil(closeAtS);
+      stage.holdClose();
     }
     officer.closeAndAwaitTally(say);
     return true;
+  }
+
+  /** Returns the second of the load at which the last deadline comes. */
+  private double settle(PlannedDeadline deadline, Stage stage, Officer officer)
+      throws IOException, InterruptedException {
+    if (!deadline.afterVoters()) {
+      officer.expectDeadline(deadline.lastS());
+      return deadline.lastS();
+    }
+    stage.awaitVoters();
+    clock.sleepUntil(deadline.lastS() - LEAD_S);
+    double dueS = clock.seconds() + LEAD_S;
+    // Before the clocks move, or a quick close could be taken for an early one.
+    officer.expectDeadline(dueS);
+    stage.setClocks(deadline.last(manifest.definition()), dueS);
+    return dueS;
   }
 
   /**

@@ -48,8 +48,11 @@ final class Officer {
   }
 
   /** Orders nothing, and takes the deadline as the moment from which the election may close. */
-  void awaitDeadlineAndTally(double deadlineS, Consumer<String> say) throws InterruptedException {
+  void expectDeadline(double deadlineS) {
     orderedMs = (int) (deadlineS * 1000) - 1;
+  }
+
+  void awaitDeadlineAndTally(double deadlineS, Consumer<String> say) throws InterruptedException {
     clock.sleepUntil(deadlineS);
     say.accept("the deadline has come");
     awaitTally(say);

@@ -2,6 +2,7 @@ package org.quorate.lab.drill.judge;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Usage;
@@ -12,6 +13,14 @@ import org.quorate.lab.drill.workload.Fault;
 public interface Stage {
   /** Blocks until every voter has finished. It may be called again, and from any thread. */
   void awaitVoters() throws IOException, InterruptedException;
+
+  /** Blocks for as long as an order to close, which is due, must still wait. */
+  default void holdClose() throws InterruptedException {}
+
+  /** Sets the nodes' clocks so that they show this time at that second of the load. */
+  default void setClocks(Instant shown, double atS) throws IOException {
+    throw new UnsupportedOperationException("only a drill on one machine has a deadline");
+  }
 
   /** What each load generator saw. Call it after {@link #awaitVoters}. */
   List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException;

@@ -130,6 +130,11 @@ public final class GeneratorPool implements AutoCloseable {
     }
   }
 
+  /** How many receipts their voters hold so far. */
+  public long receipts() {
+    return children.stream().mapToLong(child -> child.receipts).sum();
+  }
+
   public List<Sample> samples() {
     return IntStream.range(0, children.size())
         .mapToObj(i -> LoadGenerator.sample(i + 1, children.get(i).process.toHandle()))
@@ -142,9 +147,7 @@ public final class GeneratorPool implements AutoCloseable {
       clock.sleepUntil(s);
       say.accept(
           "%d receipts, %d waiting"
-              .formatted(
-                  children.stream().mapToLong(child -> child.receipts).sum(),
-                  children.stream().mapToLong(child -> child.waiting).sum()));
+              .formatted(receipts(), children.stream().mapToLong(child -> child.waiting).sum()));
     }
   }
 

@@ -3,6 +3,7 @@ package org.quorate.lab.drill.load;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.report.Timeline;
+import org.quorate.lab.drill.workload.PlannedDeadline;
 import org.quorate.lab.drill.workload.Workload;
 
 /**
@@ -18,7 +19,8 @@ record Patience(@Nullable Long closeMs, long overMs) {
   /** A close that falls in a time with no quorum can only happen when that ends. */
   static Patience of(Workload workload, long lastCastMs) {
     long overMs = Math.max(lastCastMs, Math.round(workload.lastEventS() * 1000));
-    if (workload.closeAtS() == null && workload.deadline() == null) {
+    PlannedDeadline deadline = workload.deadline();
+    if (deadline == null ? workload.closeAtS() == null : deadline.afterVoters()) {
       return new Patience(null, overMs);
     }
     double dueS = workload.closesS();

@@ -204,7 +204,8 @@ public final class WorkloadFile {
     return new PlannedDeadline(
         f.number("at_s", 0, MAX_SECONDS),
         f.optionalNumber("extend_at_s", MAX_SECONDS),
-        f.optionalNumber("extend_to_s", MAX_SECONDS));
+        f.optionalNumber("extend_to_s", MAX_SECONDS),
+        f.has("after_voters") && f.flag("after_voters"));
   }
 
   private static Workload.Spread spread(JsonFields f) {

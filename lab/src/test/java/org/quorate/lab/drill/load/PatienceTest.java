@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.lab.drill.Workloads;
 
 class PatienceTest {
@@ -33,9 +35,14 @@ class PatienceTest {
     assertTrue(patience.hasRunOut(730_000, 730_000, () -> 10_000));
   }
 
-  @Test
-  void withNoPlannedCloseItTakesAMinuteWithNoAnswer() {
-    Patience patience = Patience.of(Workloads.steady(30, 1, ""), 30_000);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "'deadline': {'at_s': 9, 'extend_at_s': 10, 'extend_to_s': 26, 'after_voters': true}"
+      })
+  void ifTheCloseFollowsTheLastVoterItTakesAMinuteWithNoAnswer(String close) {
+    Patience patience = Patience.of(Workloads.steady(30, 1, close), 30_000);
     assertFalse(patience.hasRunOut(500_000, 440_001, () -> 0));
     assertTrue(patience.hasRunOut(500_000, 440_000, () -> 0));
   }

@@ -73,6 +73,7 @@ class WorkloadFileTest {
           'race_share': '0.1'                                                          | race_share must be a number
           'race_share': 0.6, 'abandon_share': 0.6                                      | add up to more than 1
           'seed': 2                                                                    | bad JSON on line 2
+          'deadline': {'at_s': 1, 'after_voters': true}                                | after_voters needs extend_at_s
           'close_at_s': -1                                                             | close_at_s must be
           'faults': [{'at_s': 1, 'kind': 'melt', 'target': 'replica:1'}]               | faults, item 1: kind is "melt"
           'faults': [{'at_s': 1, 'kind': 'kill', 'target': 'replica:5'}]               | the last is replica:4
