@@ -75,8 +75,9 @@ public final class MemoryNetwork implements Network {
 
   @Override
   public Cancel after(Duration delay, Runnable task) {
-    var timer =
-        timers.schedule(() -> Tasks.runEach(List.of(task)), delay.toNanos(), TimeUnit.NANOSECONDS);
+    // As on the real network, a delay of over 292 years does not overflow.
+    long nanos = TimeUnit.NANOSECONDS.convert(delay);
+    var timer = timers.schedule(() -> Tasks.runEach(List.of(task)), nanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
   }
 
