@@ -209,7 +209,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [earlier-figures](earlier-figures.md) | Figures of earlier releases that were not measured again |
 | [a-thousand-machines](a-thousand-machines.md) | Whether eight times the small machines add up, and why a thousand were not run |
 | [thousand-machines-again](thousand-machines-again.md) | What small machines carry with the new front door, the board at 30,000 a second, 500 machines at 15,000, and what grows with the machines |
-| [three-runs-after-0.7.0](three-runs-after-0.7.0.md) | The questions that the release left for many machines: a thousand of them, the triple crowd at full size, and eight times the servers |
+| [a-full-crowd-and-eight-times](a-full-crowd-and-eight-times.md) | Release 0.7.0 under the triple crowd at full size, and with eight times the servers: what limits each |
 | [long-run](long-run.md) | An hour of faults and amendments, with an upgrade from 0.6.0, and what each node held |
 | [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 

@@ -126,7 +126,7 @@ On machines of one core, cold and with no distance, the rate rose until past cap
 | 7 and 10 | 72,402 | about 650 | 679 | 6.6, 4.9, 7.6 |
 | 56 and 80 | 525,805 | about 4,000 | 4,510 | 6.4, 8.4, 2.1 |
 
-That is 6.2 times the rate, where the target is 7.
+That is 6.2 times the rate, where the target was 7. [Release 0.7.0's pair](a-full-crowd-and-eight-times.md#e-eight-times-the-servers) ran later.
 
 ## Doubling under load (before 0.6.0)
 

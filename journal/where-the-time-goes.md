@@ -95,6 +95,8 @@ One server in M was 35 s late with the warm-up's set-up. It logged that its part
 
 ## A crowd on a real network
 
+[A later run](a-full-crowd-and-eight-times.md#c-the-triple-crowd) had the full size and a verdict, with the distance played by the drill.
+
 Run O had two thirds of the workload's rates and members, so 18,000 came a second at its top. It had 14 servers of four cores, and 11 machines of three for the replicas and counters. Each generator's machine ran three generators.
 The drill played no distance. The network delayed every packet between machines by 30 ms, even within a site, and lost 0.1% of them. Packets were of up to 60,000 bytes, and kernels used BBR.
 From 69 to 109 s it also dropped all packets between sites 1, 4 and 6 and the rest, beside the drill's own cut from 70 to 110 s.
