@@ -49,7 +49,7 @@ final class ReportCommand implements Callable<Integer> {
               signed.registrar(), manifest.idHex());
           if (!signed.isWordedAsHere()) {
             System.out.println(
-                "Its page names another release, and is worded otherwise. Go by the figures above.");
+                "Its page is of another release, and is worded otherwise. Go by the figures above.");
           }
           return 0;
         });

@@ -110,8 +110,7 @@ final class FrontDoor {
   /** By the wall clock, so time that another process or the host takes counts as busy. */
   private double idle;
 
-  /** How long the members whom its light now calls have waited at home. */
-  private volatile int behind;
+  private final HomeWaits atHome = new HomeWaits();
 
   private volatile long servedAt;
 
@@ -393,7 +392,7 @@ final class FrontDoor {
 
   /** Members who are kept at home may come late through no fault. */
   void callsAfter(int ms) {
-    behind = ms;
+    atHome.note(ms, uptime.getAsLong());
     if (ms > 0) {
       missedHello();
     }
@@ -437,7 +436,7 @@ final class FrontDoor {
   /** Members who wait where the server cannot tell who they are: in the line, or at home. */
   UnfinishedStatus unseen() {
     Door.State line = door.state();
-    return new UnfinishedStatus(line.waiting(), behind + line.longestWaitMs());
+    return new UnfinishedStatus(line.waiting(), atHome.latest() + line.longestWaitMs());
   }
 
   LineStatus status(List<Integer> silent, List<Integer> unreached) {
@@ -451,8 +450,8 @@ final class FrontDoor {
             && (uptime.getAsLong() - servedAt >= STANDS_STILL || (lacksBoard && isBoardStalled()));
     return new LineStatus(
         line.waiting() + work.ask(opens::size),
-        behind + longest,
-        standsStill ? -1 : behind + lineMs(),
+        atHome.longest(longest, uptime.getAsLong()),
+        standsStill ? -1 : atHome.latest() + lineMs(),
         longest >= LINE_AFTER ? shortOf : "",
         Sockets.areShort(),
         silent,

@@ -227,6 +227,18 @@ class FrontDoorTest extends ClusterFixture {
     assertEquals(90_000, Json.read(status.body(), UnfinishedStatus.class).longestWaitMs());
   }
 
+  /** B2961. */
+  @Test
+  void theTimeForWhichTheCallStandsStillCountsOnceForOneInTheLine() {
+    cluster.server(1).callsAfter(20_000);
+    var _ = fillSeats();
+    var _ = open(10, "/open", null, false);
+    cluster.pass(Duration.ofSeconds(1));
+    cluster.server(1).callsAfter(21_000);
+    cluster.pass(TICK);
+    assertEquals(21_050, cluster.line(1).longestWaitMs());
+  }
+
   @Test
   void aPostTakesASeatOnceItIsASecondOldAndItsAckSaysIfNoReplicaAnswers() {
     cluster.runClock();

@@ -1,5 +1,7 @@
 package org.quorate.desk.control;
 
+import static org.quorate.protocol.line.CastingLimits.LONGEST_CONNECTION_GAP;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,7 +118,9 @@ final class History implements AutoCloseable {
     return recent;
   }
 
-  /** The longest wait in this run's last 5 s of looks. It has those who wait at the board, too. */
+  /**
+   * The greatest estimate in this run's last 5 s of looks. It has those who wait at the board, too.
+   */
   synchronized long latestWait() {
     return lookedAt < 0
         ? 0
@@ -135,7 +139,7 @@ final class History implements AutoCloseable {
     }
     within(hours, watchedTo, ends.toEpochMilli()).ifPresent(unwatched::add);
     List<Scrutiny.Wait> waits =
-        joined(all, span -> span.waitMs() >= LONG_WAIT && !isOver(span)).stream()
+        delays(all.stream().filter(span -> span.from() < ends.toEpochMilli()).toList()).stream()
             .sorted(Comparator.comparingLong(Span::waitMs).reversed())
             .flatMap(
                 span ->
@@ -152,6 +156,27 @@ final class History implements AutoCloseable {
         waits);
   }
 
+  /**
+   * The stretches in which members were kept waiting. One who came as an outage began has waited
+   * for all of it, whatever the servers say. No server knows of her between two tries, so a shorter
+   * break does not end a delay.
+   */
+  private static List<Span> delays(List<Span> all) {
+    List<Span> held = new ArrayList<>();
+    for (Span outage : joined(all, span -> span.service() == Service.STOPPED)) {
+      held.add(outage.waitedThrough());
+    }
+    held.addAll(
+        joined(
+            all,
+            span ->
+                span.waitMs() >= LONG_WAIT && span.service() != Service.STOPPED && !isOver(span)));
+    held.sort(Comparator.comparingLong(Span::from));
+    return joined(held, _ -> true, LONGEST_CONNECTION_GAP).stream()
+        .filter(delay -> delay.waitMs() >= LONG_WAIT)
+        .toList();
+  }
+
   private static List<Spell> spells(List<Span> all, Service service, Spell hours) {
     return joined(all, span -> span.service() == service).stream()
         .flatMap(span -> within(hours, span.from(), span.to()).stream())
@@ -160,10 +185,14 @@ final class History implements AutoCloseable {
 
   /** Those that pass, with neighbours made one. */
   static List<Span> joined(List<Span> all, Predicate<Span> passes) {
+    return joined(all, passes, 0);
+  }
+
+  private static List<Span> joined(List<Span> all, Predicate<Span> passes, long longestBreak) {
     List<Span> joined = new ArrayList<>();
     for (Span span : all) {
       if (passes.test(span)) {
-        boolean follows = !joined.isEmpty() && joined.getLast().to() == span.from();
+        boolean follows = !joined.isEmpty() && span.from() - joined.getLast().to() <= longestBreak;
         joined.add(follows ? joined.removeLast().and(span) : span);
       }
     }

@@ -12,7 +12,8 @@ import org.quorate.operations.Outlook.Service;
  * are in ms since 1970.
  *
  * @param ballots on the board at its end
- * @param waitMs the most that it saw, as are the next two
+ * @param waitMs the middle authority's forecast of a wait for a receipt. It is the most that the
+ *     desk saw, as are the next two
  */
 record Span(
     long from, long to, Service service, long ballots, long waitMs, long waiting, int busy) {
@@ -46,6 +47,11 @@ record Span(
         Math.max(waitMs, next.waitMs),
         Math.max(waiting, next.waiting),
         Math.max(busy, next.busy));
+  }
+
+  /** The same, with a wait of its whole length at least. */
+  Span waitedThrough() {
+    return new Span(from, to, service, ballots, Math.max(waitMs, length()), waiting, busy);
   }
 
   long length() {

@@ -103,11 +103,7 @@ class HistoryTest {
       assertEquals(List.of(spell(100, 124)), told.stopped());
       assertEquals(List.of(spell(150, 160)), told.unseen());
       assertEquals(List.of(spell(0, 10), spell(140, 143)), told.unwatched());
-      assertEquals(
-          List.of(
-              new Scrutiny.Wait(spell(124, 140), 24_000),
-              new Scrutiny.Wait(spell(143, 150), 6_000)),
-          told.longestWaits());
+      assertEquals(List.of(new Scrutiny.Wait(spell(100, 150), 24_000)), told.longestWaits());
     }
   }
 
@@ -145,6 +141,25 @@ class HistoryTest {
           history.tell(CODES, OPENS, OPENS.plusSeconds(130)).longestWaits().stream()
               .map(Scrutiny.Wait::longestMs)
               .toList());
+    }
+  }
+
+  /** B2960. Servers that were down, or have just started, quote no wait. */
+  @Test
+  void anOutageIsAWaitThoughNoServerSawIt() throws IOException {
+    try (History history = open()) {
+      watch(history, 0, 20, Service.VOTING, 20, 0);
+      watch(history, 21, 58, Service.STOPPED, 0, 0);
+      watch(history, 59, 68, Service.VOTING, 0, 0);
+      watch(history, 69, 73, Service.VOTING, 20, 18_000);
+      watch(history, 74, 100, Service.VOTING, 20, 0);
+      watch(history, 101, 104, Service.STOPPED, 0, 0);
+      watch(history, 105, 130, Service.VOTING, 20, 0);
+      watch(history, 131, 400, Service.STOPPED, 0, 0);
+      assertEquals(
+          List.of(
+              new Scrutiny.Wait(spell(130, 190), 60_000), new Scrutiny.Wait(spell(20, 73), 38_000)),
+          history.tell(CODES, OPENS, OPENS.plusSeconds(190)).longestWaits());
     }
   }
 

@@ -16,7 +16,8 @@ import org.quorate.results.QuestionResult;
  * @param release that of the program which worded it
  */
 public record Scrutiny(int version, String release, Instant made, Proven proven, DesksWord desk) {
-  public static final int VERSION = 1;
+  /** Version 1 has the same fields. Its delays leave out an outage that no server quoted. */
+  public static final int VERSION = 2;
 
   /**
    * What follows from the public record alone.
@@ -93,7 +94,7 @@ public record Scrutiny(int version, String release, Instant made, Proven proven,
    * @param stopped when too few nodes worked together for anyone to vote
    * @param unseen when no node answered the desk
    * @param unwatched when the desk was not running, or was not watching this vote
-   * @param longestWaits the longest wait of each of the worst spells, the worst first
+   * @param longestWaits the delays with the greatest estimates, the worst first
    */
   public record DesksWord(
       Codes codes,
@@ -118,6 +119,6 @@ public record Scrutiny(int version, String release, Instant made, Proven proven,
     }
   }
 
-  /** A spell in which members had to wait, and the longest wait in it. */
+  /** A delay, and the greatest estimate of a wait in it. That is no bound on any member's wait. */
   public record Wait(Spell spell, long longestMs) {}
 }

@@ -49,13 +49,14 @@ public record ScrutinyFile(Scrutiny report, int registrar, boolean isWordedAsHer
         Arrays.equals(note.body(), Sha256.of(signed.getBytes(UTF_8))),
         "the report has been changed since it was signed.");
     byte[] figures = last(FIGURES, signed);
+    int version = Json.read(figures, JsonNode.class).path("version").asInt(0);
     Require.that(
-        Json.read(figures, JsonNode.class).path("version").asInt(0) == Scrutiny.VERSION,
+        version >= 1 && version <= Scrutiny.VERSION,
         "the report is of a later release than this program.");
     Scrutiny report = Json.read(figures, Scrutiny.class);
     boolean isSame = new ScrutinyPage(report).html().equals(before(FIGURES, signed));
     Require.that(
-        isSame || !Release.NUMBER.equals(report.release()),
+        isSame || version < Scrutiny.VERSION || !Release.NUMBER.equals(report.release()),
         "the report's page does not say what its signed figures do.");
     return new ScrutinyFile(report, note.registrar(), isSame);
   }

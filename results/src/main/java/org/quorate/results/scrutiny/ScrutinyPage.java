@@ -66,6 +66,9 @@ public final class ScrutinyPage {
       lines.add("");
       lines.add("%s [%s]".formatted(part.heading, part.source));
       part.rows.forEach(row -> lines.add("  " + row.label + ": " + row.value));
+      if (!part.note.isEmpty()) {
+        lines.add("  (" + part.note + ")");
+      }
     }
     return lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
@@ -104,18 +107,7 @@ public final class ScrutinyPage {
             "When the desk was not watching",
             "It knows nothing of these times.",
             desk.unwatched()));
-    parts.add(
-        said(
-            "The longest waits",
-            "Estimates by the middle authority: the wait at home and in its line, plus that for a receipt.",
-            desk.longestWaits().isEmpty()
-                ? List.of(new Row("Waits of 5 s or more", "none seen"))
-                : desk.longestWaits().stream()
-                    .map(
-                        one ->
-                            new Row(
-                                between(one.spell()), length(Duration.ofMillis(one.longestMs()))))
-                    .toList()));
+    parts.add(delays(desk.longestWaits()));
     return parts;
   }
 
@@ -171,6 +163,24 @@ public final class ScrutinyPage {
     part.rows.add(
         count("Stalls of under 5 s, which a voting page waits out", all.size() - lasting.size()));
     return part;
+  }
+
+  private Part delays(List<Scrutiny.Wait> worst) {
+    List<Row> rows = new ArrayList<>();
+    for (Scrutiny.Wait one : worst) {
+      String estimate = length(Duration.ofMillis(one.longestMs()));
+      rows.add(
+          new Row(
+              between(one.spell()),
+              "lasted %s, estimated wait %s".formatted(length(one.spell().length()), estimate)));
+    }
+    return said(
+        "The worst delays",
+        "No server sees the whole of a member's wait, so this report cannot say how long anyone waited. "
+            + "A member may have waited less than the estimate, or all through a delay and longer. "
+            + "The estimate is the middle authority's greatest forecast for the wait at home, in its line and for a receipt."
+            + (report.version() > 1 ? " An outage counts as a wait of its own length." : ""),
+        rows.isEmpty() ? List.of(new Row("Estimates of 5 s or more", "none")) : rows);
   }
 
   private Part spells(String heading, String note, List<Spell> all) {
