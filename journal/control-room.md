@@ -75,7 +75,7 @@ A first try had a rehearsal beside the real vote. Two awake votes filled the thr
 A model that wrote none of this used the unpacked Debian package, and pressed every button in Chromium, the operators' too. Seven hosts ran 5 authorities and 7 replicas, so two sites could fail.
 They shared three cores with the desk, the browser and the crowd, whose members each had Java's client and her own connections. One vote of 12,000 members met three crowds, once each.
 
-| crowd | the hosts had | came, a second | faults | longest wait: the crowd's record | the report's |
+| crowd | the hosts had | came, a second | faults | longest wait: the crowd's record | by [0.7.0's report](#the-reports-waits) |
 |---|---|---|---|---|---|
 | 800, at cold hosts | two cores | 60 | none | 38 s | 18 s |
 | 5,400 | two cores | 135, but up to 25 s late | One site killed and one frozen. Later a third was frozen for 25 s | 59 s | 58 s |
@@ -105,6 +105,46 @@ It said "Nobody is waiting" only in the last 5 s of the backlog. Its longest wai
 Its forecast for a newcomer went from 85 s to 6 min and back to 17 s within 12 s, since it multiplies by a growth that is measured over seconds.
 
 It did not try ten organisations, a rehearsal, or a crowd that outlasts the deadline.
+
+## The report's waits
+
+Release 0.7.0's report gave "the longest waits", and the trial above found them wrong both ways: [B2960](bugs/B2960.md).
+
+To see why, the desk's `ElectionWatch` and `History` watched `quorate drill --cold`, and each look was logged beside the drill's `history.jsonl`.
+Seven authorities and four replicas shared two cores. One generator and the watch had two more. Members were at home, and pressed Cast as they came. Each cell is one run, in which every promise held.
+
+| shape | before: the longest real wait | the report's | after: the longest real wait | the delay lasted | its estimate |
+|---|---|---|---|---|---|
+| A burst: 60 a second for 13 s | 34 s | 46 s | 27 s | 35 s | 28 s |
+| A crowd: 150 a second for 12 s | 47 s | 52 s | 49 s | 56 s | 58 s |
+| An outage: 8 a second, and four authorities frozen for 20 s | 37 s | 47 s | 35 s | 47 s | 52 s |
+| A restart: 3 a second, and all authorities killed and started 12 s later | 55 s | **11 s** | 51 s | **43 s** | **31 s** |
+| Both: 120 a second for 12 s, one authority killed, one frozen for 25 s, and the board for 15 s | 43 s | 60 s | 55 s | 56 s | 65 s |
+
+The first guess was that the figure missed one part of a wait, and so was a lower bound. It was usually too high, since errors of both signs met in it:
+
+| part | what the record showed | whether servers can know it |
+|---|---|---|
+| Time at a dead server | In the restart, the slowest member spent 36 s between tries. No server answered the desk, and the new ones quoted 0. The report listed the outage, and no wait for it | No, but the desk sees the outage |
+| Her earlier tries | The slowest members had tried 4 to 7 nodes. When their waits ended, the figure was 6 s for 34 s in the burst, and 2 s for 37 s in the outage | No. Each sees only its own part |
+| Slow authorities | With both faults, two servers still had lines when the middle one had none | Yes, but a liar looks the same |
+| The first seconds | In the burst the figure was 1 s when members had waited 5 s at cold servers or in their own clients | Hardly |
+| A forecast for a line that has just stalled | It is the line's length over its recent pace, up to 30 s. In the outage the figure rose from 30 to 49 s within 2 s, where the real wait was 26 s | It is no wait at all |
+| Time in the line, counted twice | [B2961](bugs/B2961.md). In the crowd, the greatest `longest_wait_ms` was 63 s for a real 47 s. It is now 39 s for 49 s | Yes |
+
+The looks were a second apart and a span keeps its greatest, so little is lost between them. The trial's 18 s for 38 s was not played again. These runs have no shared port and no full queue in the kernel.
+
+| option | |
+|---|---|
+| A member sends her wait with her ballot | It is the only true source. But it tells a server about her, and one member could put any figure in a signed report |
+| Each server times its own members, for a lower bound | It is work for each ballot, and misses her home and her other tries. In the restart it could show 17 s at most |
+| The worst server in place of the middle one | One liar could put an hour into the report. It showed 7 s in the restart, too |
+| Call the figure a lower bound | Untrue in four shapes of five |
+| **Tell delays, with their lengths and an estimate, and say that neither is a member's wait** | Chosen. It needs only the stored spans, so it also works on 0.7.0's histories |
+
+An outage now counts as a wait of its own length. By itself that raised the restart's estimate from 11 s to about 31 s, and changed no other.
+The restart's outage and its backlog were 5 s apart, while members sat out their gaps. So a break of up to the longest gap, 12 s, no longer ends a delay.
+A delay's length covered the longest real wait in four shapes. In the restart it was 8 s short, since the new servers had almost no line while their last members finished.
 
 ## Not done
 
