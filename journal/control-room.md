@@ -129,7 +129,7 @@ The first guess was that the figure missed one part of a wait, and so was a lowe
 | Her earlier tries | The slowest members had tried 4 to 7 nodes. When their waits ended, the figure was 6 s for 34 s in the burst, and 2 s for 37 s in the outage | No. Each sees only its own part |
 | Slow authorities | With both faults, two servers still had lines when the middle one had none | Yes, but a liar looks the same |
 | The first seconds | In the burst the figure was 1 s when members had waited 5 s at cold servers or in their own clients | Hardly |
-| A forecast for a line that has just stalled | It is the line's length over its recent pace, up to 30 s. In the outage the figure rose from 30 to 49 s within 2 s, where the real wait was 26 s | It is no wait at all |
+| A forecast for a line that has just stalled | It is the line's length over its recent pace, up to 30 s. In the outage the forecast rose from 26 to 45 s within 2 s, where the real wait was 26 s | It is no wait at all |
 | Time in the line, counted twice | [B2961](bugs/B2961.md). In the crowd, the greatest `longest_wait_ms` was 63 s for a real 47 s. It is now 39 s for 49 s | Yes |
 
 The looks were a second apart and a span keeps its greatest, so little is lost between them. The trial's 18 s for 38 s was not played again. These runs have no shared port and no full queue in the kernel.
@@ -137,12 +137,12 @@ The looks were a second apart and a span keeps its greatest, so little is lost b
 | option | |
 |---|---|
 | A member sends her wait with her ballot | It is the only true source. But it tells a server about her, and one member could put any figure in a signed report |
-| Each server times its own members, for a lower bound | It is work for each ballot, and misses her home and her other tries. In the restart it could show 17 s at most |
+| Each server times its own members, for a lower bound | It is work for each ballot, and misses her home and her other tries. In the restart it could show 18 s at most |
 | The worst server in place of the middle one | One liar could put an hour into the report. It showed 7 s in the restart, too |
 | Call the figure a lower bound | Untrue in four shapes of five |
 | **Tell delays, with their lengths and an estimate, and say that neither is a member's wait** | Chosen. It needs only the stored spans, so it also works on 0.7.0's histories |
 
-An outage now counts as a wait of its own length. By itself that raised the restart's estimate from 11 s to about 31 s, and changed no other.
+An outage now counts as a wait of its own length. By itself that makes the first restart's 11 s into 34 s, and changes no other shape's estimate.
 The restart's outage and its backlog were 5 s apart, while members sat out their gaps. So a break of up to the longest gap, 12 s, no longer ends a delay.
 A delay's length covered the longest real wait in four shapes. In the restart it was 8 s short, since the new servers had almost no line while their last members finished.
 
