@@ -51,7 +51,7 @@ Hosts took 4% of the median server's CPU and up to 17%, and 5% of the median rep
 - **In the outage's first 10 s, the board too.** Those answered then had waited 2.2 s for it, and 0.8 s in a line. Replicas 8 to 10 went from about 1.2 cores to 2.2, and later 2.9. Hosts took 27% of replica 7's machine in those seconds.
 - **After the return, both.** No 5 s in the table from 115 to 145 s had under 87% of the best rate.
 
-**The targets for the rate and the order cannot be met in this workload.** Both measure against the best rate, which seven sites gave. Four sites are 57% of them, and gave 51% of it.
+**The outage alone puts the targets for the rate and the order out of these machines' reach.** Both measure against the best rate, which seven sites gave. Four sites are 57% of them, and gave 51% of it.
 So we also asked, after the run, how the same answers would have fallen in strict order: the nth to cast gets the nth answer's time. Then 99.5% waited at most twice as long as that, plus 5 s, and the p99 would have been 33 s in place of 41.
 That is not the target's measure, by which 47% is a miss. It says that members waited for lack of capacity, and that few were passed over.
 
@@ -89,7 +89,7 @@ The drill closes at 270 s with no grace, in the backlog that it has made. Two of
   We did not profile them, so we cannot divide that between compiling and work that is shared in a full server.
 - **Sequencers are next.** The larger's median was 87% busy at the end, and three were over 95%.
 
-The ratio is of one pair, and the smaller's rate moved by 7% between its last two spans of 20 s. That is as much as the miss. The three earlier pairs gave 6.0 to 6.6 in the best 10 s, cold.
+The ratio is of one pair, and the smaller's rate fell by 6% between its last two spans of 20 s. That is as much as the miss. The three earlier pairs gave 6.0 to 6.6 in the best 10 s, cold.
 
 **A blemish, not mended.** As the warm-up's election ended, six workers logged "a request handler failed" with `IllegalStateException: Already closed`.
 In the one whose trace we read, a read was still running when its worker closed the Merkle tree. None was logged in the drill's own election.
