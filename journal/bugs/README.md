@@ -733,3 +733,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2940](B2940.md) | A restore waits twice for each answer of a node that it may go without | fixed |
 | [B2960](B2960.md) | The scrutineer's report calls a forecast the longest wait, and leaves outages out of it | fixed as far as servers can know; the rest is a limit |
 | [B2961](B2961.md) | A server's longest wait counts the same seconds at home and in its line | fixed |
+| [B2920](B2920.md) | A drill's host can deadlock while it pauses or kills a node | fixed |

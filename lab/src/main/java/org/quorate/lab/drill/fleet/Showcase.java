@@ -27,7 +27,7 @@ final class Showcase implements Handler {
   }
 
   void json(String path, Supplier<?> value) {
-    shown.put(path, _ -> CompletableFuture.supplyAsync(() -> Response.json(value.get())));
+    shown.put(path, aside(() -> Response.json(value.get())));
   }
 
   /** Each is shown once it exists. Their paths are relative to data. */
@@ -39,7 +39,12 @@ final class Showcase implements Handler {
 
   /** Shows the end of a log, since the latest lines matter most. */
   void log(String path, Path log) {
-    shown.put(path, _ -> CompletableFuture.supplyAsync(() -> Response.ok(tail(log))));
+    shown.put(path, aside(() -> Response.ok(tail(log))));
+  }
+
+  /** Not in the common pool: an answer may wait for a lock whose holder needs that pool. */
+  private static Handler aside(Supplier<Response> answer) {
+    return _ -> CompletableFuture.supplyAsync(answer, Thread::startVirtualThread);
   }
 
   @Override
