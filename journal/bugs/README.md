@@ -730,7 +730,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2821](B2821.md) | A slow authority that only some sealers excused sent a crowd to helpers | fixed |
 | [B2880](B2880.md) | A drill counts a node as crashed if its full disk stops it just after the fault | fixed |
 | [B2900](B2900.md) | A replica that once beat for ever gets no head on a quiet log | fixed |
+| [B2920](B2920.md) | A drill's host can deadlock while it pauses or kills a node | fixed |
 | [B2940](B2940.md) | A restore waits twice for each answer of a node that it may go without | fixed |
 | [B2960](B2960.md) | The scrutineer's report calls a forecast the longest wait, and leaves outages out of it | fixed as far as servers can know; the rest is a limit |
 | [B2961](B2961.md) | A server's longest wait counts the same seconds at home and in its line | fixed |
-| [B2920](B2920.md) | A drill's host can deadlock while it pauses or kills a node | fixed |
