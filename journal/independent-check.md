@@ -909,6 +909,7 @@ These are all the runs, by the changes' author, on eight cores of a busy Intel X
 | `empty-quorum` | `31f8cabe` | Passed in 184 s, with 8,791 receipts |
 | `backups` | `31f8cabe` | Passed in 237 s, with 4,226 receipts |
 | `outages-1` | `31f8cabe` | **Failed** in 171 s. The shell that had started it ended while five nodes were paused, and just those five then ended by SIGHUP. Linux sends that to a process group that is orphaned while a member is stopped |
+| `outages-1`, under `setsid` | `31f8cabe` | Passed in 558 s, with 10,755 receipts |
 
 ## Not covered
 
