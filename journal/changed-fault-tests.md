@@ -238,3 +238,4 @@ The model that made these changes wrote these rows.
 | `StandingServiceTest`, one vote's amendment in another | The other vote's ballot is cast after the amendment is refused, not before | The roll's order is a secret draw. In one run of five that ballot had the index that the amendment revokes, and the board rightly said 409 before it read a signature. It must still say 422. Stricter: the member who then votes is the one at that index. |
 | `GreedyLiarsDrillTest` | The order to close, due at 12 s, also waits for 60 receipts | The lies, the members and the limit of 132 s are the same, and the close still falls amid voters. It needs 60 ballots where it needed one, which could have been cast before the first lie. **Looser:** no ballot need be cast within 12 s, which nothing promises. On two cores the first receipt took up to 25 s, and compilers had 47% of the CPU in the first 12. |
 | `AmendmentDrillTest` | The later deadline, due at 26 s, also waits for the last voter | The faults, the members and the assertions are the same. Everyone must now be served, where a member who was stuck was let off as "closed" at 26 s. **Looser:** no new code need have its receipt within 26 s. The authorities sign a distant deadline, and the nodes' clocks are put forward to 3 s before it. |
+| `AmendmentDrillTest`, a refused amendment | For one member in 17 the registrar waits until she has her answer | The others race as before. In one starved run of eleven the ballot lost every race, and the test needs a refusal. |
