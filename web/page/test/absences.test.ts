@@ -7,19 +7,20 @@ import { notFresh, watchBallots } from "./support/ballots.ts";
 import { answer, cast, heading, newDevice, watchWords } from "./support/browser.ts";
 import type { NodeName } from "./support/cluster.ts";
 import type { Meddler } from "./support/member.ts";
-import { ALL, absentFor, others, relayElection } from "./support/relay.ts";
+import { ALL, others, relayElection } from "./support/relay.ts";
 
-const { cluster, browser, addressOf, newMember, comes, changeNotes, changeDelivery } =
+const { cluster, browser, addressOf, newMember, castUndisturbed, changeNotes, changeDelivery } =
   relayElection();
 
-test("helpers that are silent or fail put nobody in escrow", async () => {
+test("helpers that are silent or fail put nobody in escrow", async (t) => {
+  // On a busy machine, notes may truly name the one whose note is dropped.
+  changeNotes(t, (_, note) => ({ ...note, silent: [] }));
   const drop = changeDelivery((notes, sealer) => notes.delete(at(others(sealer, 1), 0)));
-  const failures = [new Promise<Reply>(() => {}), NO_REPLY, { ...NO_REPLY, status: 200 }];
-  const member = comes(
-    async (call, send) => (call.path === "/mask" && failures.shift()) || drop(call, send),
-  );
-  assert.deepEqual(await absentFor(member), []);
-  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 4]);
+  const visit = await castUndisturbed(() => {
+    const failures = [new Promise<Reply>(() => {}), NO_REPLY, { ...NO_REPLY, status: 200 }];
+    return async (call, send) => (call.path === "/mask" && failures.shift()) || drop(call, send);
+  });
+  assert.deepEqual(visit, { absent: [], opens: 1, helpers: 4 });
 });
 
 /** Sealers leave out the note of authority 1, which is not her sealer. */
@@ -36,18 +37,16 @@ test("three reports of silence put nobody in escrow, and a note overrides any nu
       .slice(0, 2)
       .includes(j);
   changeNotes(t, (j, note) => ({ ...note, silent: reports(j) ? [1, 2] : [2] }));
-  const member = comes((call, send) => {
+  const { absent } = await castUndisturbed(() => (call, send) => {
     if (call.path === "/open") sealer = call.address;
     return withoutFirst()(call, send);
   });
-  assert.deepEqual(await absentFor(member), []);
+  assert.deepEqual(absent, []);
 });
 
 test("with four reports she goes without that mask, and asks no helper", async (t) => {
   changeNotes(t, (_, note) => ({ ...note, silent: [1] }));
-  const member = comes(withoutFirst());
-  assert.deepEqual(await absentFor(member), [1]);
-  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 0]);
+  assert.deepEqual(await castUndisturbed(withoutFirst), { absent: [1], opens: 1, helpers: 0 });
 });
 
 test("she casts in a browser while three authorities are paused", async (t) => {

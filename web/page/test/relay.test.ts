@@ -24,17 +24,29 @@ import { answer, cast, press, untilChecked } from "./support/browser.ts";
 import type { NodeName } from "./support/cluster.ts";
 import { type Meddler, manifestOf } from "./support/member.ts";
 import { eventually, quorate } from "./support/programs.ts";
-import { ALL, ANSWERS, absentFor, flipped, others, relayElection } from "./support/relay.ts";
-import { FRAME_BYTES } from "./support/sealer.ts";
 import {
-  deviceOnSlowLink,
-  type Sent,
-  twinOnSlowLink,
-  withWholeAnswers,
-} from "./support/slow-link.ts";
+  ALL,
+  ANSWERS,
+  absentFor,
+  flipped,
+  others,
+  relayElection,
+  wantedIn,
+} from "./support/relay.ts";
+import { FRAME_BYTES } from "./support/sealer.ts";
+import { deviceOnSlowLink, type Hear, type Sent, twinOnSlowLink } from "./support/slow-link.ts";
+import { firstUndisturbed, leftOut } from "./support/undisturbed.ts";
 
-const { cluster, browser, addressOf, newMember, comes, changeNotes, changeDelivery } =
-  relayElection();
+const {
+  cluster,
+  browser,
+  addressOf,
+  newMember,
+  comes,
+  castUndisturbed,
+  changeNotes,
+  changeDelivery,
+} = relayElection();
 
 type Member = ReturnType<typeof comes>;
 
@@ -44,8 +56,7 @@ type Member = ReturnType<typeof comes>;
  */
 async function unwantedBy(member: Member): Promise<number[]> {
   const absent = await absentFor(member);
-  const order = new Reader(member.sent("/open").at(-1)?.body?.slice(FRAME_BYTES) ?? u8(0));
-  const wanted = order.raw(order.u8());
+  const wanted = wantedIn(member.sent("/open").at(-1) ?? assert.fail("she sent no open"));
   return absent.filter((j) => !wanted.includes(j));
 }
 
@@ -57,14 +68,16 @@ function assertOneConnection(requests: Sent[]): void {
   assert.ok(connections.size === 1 && !connections.has(undefined), JSON.stringify(requests));
 }
 
+const withWholeAnswers = <T>(visit: (hear: Hear) => Promise<T>) =>
+  firstUndisturbed((disturb) =>
+    visit((path, reply) => disturb(leftOut(manifestOf(cluster), path, reply, ALL))),
+  );
+
 const newCode = () => at(cluster.codes, newMember());
 
 test("the page sends what a drill's voter at home sends, on one connection", async () => {
-  const manifest = manifestOf(cluster);
-  const twin = withWholeAnswers(manifest, (hear) =>
-    twinOnSlowLink(cluster.election, newCode(), hear),
-  );
-  const { log, requests } = await withWholeAnswers(manifest, async (hear) => {
+  const twin = withWholeAnswers((hear) => twinOnSlowLink(cluster.election, newCode(), hear));
+  const { log, requests } = await withWholeAnswers(async (hear) => {
     const log: string[] = [];
     const requests: Sent[] = [];
     const page = await deviceOnSlowLink(browser(), hear, (sent) => {
@@ -88,9 +101,10 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
   // Her sealer is random. Once she has posted, a late board or her audit takes her to other nodes.
   const plain = (lines: string[]) => {
     const sealer = at(at(lines, 0).split(" "), 1);
-    const last = lines.length - 1;
     const posted = lines.findIndex((line) => line.includes("/ballots"));
-    const own = lines.filter((line, i) => i <= posted || line.includes(sealer) || i === last);
+    const own = lines.filter(
+      (line, i) => i <= posted || line.includes(sealer) || !line.includes("/"),
+    );
     return own.map((line) => line.replace(sealer, "sealer").replace(/hello\/\d+/, "hello/I"));
   };
   const review = ["review", ...["open", "commit", "respond"].map((s) => `POST sealer /ahead/${s}`)];
@@ -108,7 +122,7 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
 });
 
 test("a member who types her code uses the connection that told her the hours", async () => {
-  const requests = await withWholeAnswers(manifestOf(cluster), async (hear) => {
+  const requests = await withWholeAnswers(async (hear) => {
     const requests: Sent[] = [];
     const page = await deviceOnSlowLink(browser(), hear, (sent) => requests.push(sent));
     await Promise.all([page.waitForResponse("**/hello/0"), page.goto(cluster.site)]);
@@ -364,11 +378,13 @@ test("she asks no helper, and opens once, while three authorities are paused", a
     await eventually("they are found silent", async () => String(await named()) === "5,6,7");
   }
   const silent = paused.map((name) => cluster.addresses.get(name));
-  const member = comes(async (call, send) =>
-    silent.includes(call.address) ? NO_REPLY : send(call),
-  );
-  assert.deepEqual(await absentFor(member), [5, 6, 7]);
-  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 0]);
+  const refuses: Meddler = async (call, send) =>
+    silent.includes(call.address) ? NO_REPLY : send(call);
+  assert.deepEqual(await castUndisturbed(() => refuses, [5, 6, 7]), {
+    absent: [5, 6, 7],
+    opens: 1,
+    helpers: 0,
+  });
 });
 
 // It closes the election, so it comes last.

@@ -21,7 +21,7 @@ import { eventually, java, ROOT } from "./programs.ts";
 export type Meddler = (call: Call, send: Network) => Promise<Reply>;
 
 /** It claims a slow link, so that no reply is overdue just because this machine is busy. */
-const ROUND_TRIP = 1000;
+export const ROUND_TRIP = 1000;
 
 export function nodeNetwork(cluster: Cluster): Network {
   const ca = readFileSync(cluster.path("cert.pem"));

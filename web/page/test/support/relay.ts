@@ -3,14 +3,17 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
-import { at, type Bytes, concat, header, Tag, u8, u16 } from "../../src/protocol/bytes.ts";
+import type { Call, Network } from "../../src/client/network.ts";
+import { at, type Bytes, concat, header, Reader, Tag, u8, u16 } from "../../src/protocol/bytes.ts";
 import type { Manifest } from "../../src/protocol/manifest.ts";
 import { readNote, readOpened, UnwrapKey } from "../../src/protocol/relay.ts";
 import type { Session } from "../../src/protocol/session.ts";
 import { notFresh } from "./ballots.ts";
 import { launch } from "./browser.ts";
 import { Cluster } from "./cluster.ts";
-import { arrive, type Meddler, manifestOf } from "./member.ts";
+import { arrive, type Meddler, manifestOf, ROUND_TRIP } from "./member.ts";
+import { FRAME_BYTES } from "./sealer.ts";
+import { firstUndisturbed, leftOut } from "./undisturbed.ts";
 
 export const ANSWERS = [true, false];
 export const ALL = [1, 2, 3, 4, 5, 6, 7];
@@ -20,6 +23,14 @@ export const flipped = (bytes: Bytes, offset: number) => bytes.with(offset, at(b
 /** The first `count` authorities other than her sealer. */
 export const others = (sealer: number, count: number) =>
   ALL.filter((j) => j !== sealer).slice(0, count);
+
+/** The authorities whose masks a request orders. One for a helper names her sealer first. */
+export function wantedIn({ path, body }: Call): number[] {
+  const isForHelper = path === "/mask";
+  if (!body || !(isForHelper || path.includes("/open"))) return [];
+  const order = new Reader(body.slice(FRAME_BYTES + (isForHelper ? 1 : 0)));
+  return [...order.raw(order.u8())];
+}
 
 type Note = ReturnType<typeof readNote>;
 
@@ -89,8 +100,32 @@ export function relayElection() {
     };
   }
 
+  /**
+   * Members cast until one has had whole answers from the real nodes, each within her round trip.
+   * Every one of them must get her receipt.
+   */
+  const castUndisturbed = (newMeddler: () => Meddler, down: number[] = []) =>
+    firstUndisturbed(async (disturb) => {
+      const meddle = newMeddler();
+      let how: string | undefined;
+      const watched = (send: Network) => async (call: Call) => {
+        const start = performance.now();
+        const reply = await send(call);
+        const took = Math.round(performance.now() - start);
+        if (call.path !== "/ballots" && took >= ROUND_TRIP) how ??= `${call.path} took ${took} ms`;
+        const due = wantedIn(call).filter((j) => !down.includes(j));
+        how ??= leftOut(manifestOf(cluster), call.path, reply, due);
+        return reply;
+      };
+      const member = comes((call, send) => meddle(call, watched(send)));
+      const absent = await absentFor(member);
+      disturb(how);
+      return { absent, opens: member.sent("/open").length, helpers: member.sent("/mask").length };
+    });
+
   return {
     cluster,
+    castUndisturbed,
     browser: () => browser,
     addressOf,
     newMember,

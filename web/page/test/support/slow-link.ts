@@ -3,9 +3,7 @@ import assert from "node:assert/strict";
 import type { Browser, CDPSession, Page } from "playwright-core";
 import { readAnswer } from "../../src/client/held-answer.ts";
 import { MAX_REPLY_BYTES, type Reply, replyOf } from "../../src/client/network.ts";
-import { at, times } from "../../src/protocol/bytes.ts";
-import type { Manifest } from "../../src/protocol/manifest.ts";
-import { readOpened } from "../../src/protocol/relay.ts";
+import { at } from "../../src/protocol/bytes.ts";
 import { newDevice } from "./browser.ts";
 import { java, ROOT } from "./programs.ts";
 
@@ -18,8 +16,6 @@ const SLOW_LINK = {
   latency: ROUND_TRIP,
 };
 
-const MOST_VISITS = 8;
-
 /** Stops the worker's clock, and moves it on by one round trip. */
 const ONE_TRIP_LATER = `{
   const later = performance.now() + ${ROUND_TRIP};
@@ -28,34 +24,6 @@ const ONE_TRIP_LATER = `{
 
 /** Is told of each answer that she gets. */
 export type Hear = (path: string, reply: Reply) => void;
-
-/** What a server left out of a good answer, since another node was late. She must then ask for more. */
-function leftOut(manifest: Manifest, path: string, reply: Reply): string | undefined {
-  if (reply.status !== 200) return undefined;
-  if (path.endsWith("/look-up") && !reply.foundNoBallot) return "the board's word";
-  const opened = path.includes("/open") && readOpened(manifest, reply.body);
-  if (!opened) return undefined;
-  const all = times(manifest.authorities.length, (i) => i + 1);
-  const late = all.filter((j) => !opened.delivery.notes.has(j));
-  return late.length > 0 ? `the notes of ${late}` : undefined;
-}
-
-/** Gives the first visit whose answers are whole. What she sends has no say in that. */
-export async function withWholeAnswers<T>(manifest: Manifest, visit: (hear: Hear) => Promise<T>) {
-  const lacks: string[] = [];
-  while (lacks.length < MOST_VISITS) {
-    const outcome = await new Promise<{ lack: string } | { result: T }>((give, fail) => {
-      const hear: Hear = (path, reply) => {
-        const lack = leftOut(manifest, path, reply);
-        if (lack) give({ lack });
-      };
-      visit(hear).then((result) => give({ result }), fail);
-    });
-    if ("result" in outcome) return outcome.result;
-    lacks.push(outcome.lack);
-  }
-  assert.fail(`no visit had whole answers. They lacked ${lacks.join("; ")}`);
-}
 
 export interface Sent {
   readonly method: string;
