@@ -83,8 +83,45 @@ The cores are nearly always full, so each queue has a priority.
 | `ThinLinksTest`, once | Real: [B2761](bugs/B2761.md). |
 | `FarDrillTest`, twice | It needed a member who commits ahead, which a starved machine may not have. Then the drill's own [B2880](bugs/B2880.md). |
 | `DeskPagesTest`, once | It did not expect the code that the desk now [sends again by itself](bugs/B2050.md). |
-| `relay.test.ts`, once: a member who typed her code used two connections | **Not explained, and not mended.** A late answer may rightly have sent her to a second server. The case then passed 40 times on two busy cores. Have it print each connection's requests. |
-| `GreedyLiarsDrillTest`, on two cores | No ballot was cast in its 12 s. It passed on three. |
+| `relay.test.ts`, once: a member who typed her code used two connections | It assumed that her sealer is never late: see below. |
+
+## Looking for the next failure
+
+That last failure did not come again in 40 runs on busy cores. So we stopped one node at each step of her visit in turn, and printed her connections.
+
+| stopped | for | connections |
+|---|---|---|
+| Another authority, at her open | 0.1 to 1.5 s | 1 |
+| Her sealer, at her look-up or her open | Up to 2.8 s | 1 |
+| Her sealer, at her commit or respond | 2 s or more | **2.** She has pressed Cast, and rightly opens at a second server |
+
+With a stop of 2.8 s at the commit, the old case failed three times of three, with the same message and in about 11 s. The failure in the suite took 11.9 s, and a quiet visit takes 9.1.
+That run kept no log of her requests, so this is the only cause that we found to fit, and not a proof. We first blamed the page's next question about the hours, which comes too late, and then a helper, which witnesses make needless.
+
+| option | verdict |
+|---|---|
+| A slower link, or a higher priority | It only makes the failure rarer. |
+| Allow a second connection | The case would no longer test anything. |
+| Hand the page its clock, which moves one round trip for each request | **Chosen**, in `support/slow-link.ts`. No answer can be overdue. It still fails on a preflight, another server, or a second connection to hers. |
+| Count only in a visit that no real node disturbed | **Chosen too**, in `support/undisturbed.ts`, since a server leaves out a late note by its own clock. The answers decide that, and never what she sends. |
+
+Busy cores had shown nothing, and stopping processes did. So 37 of the page's files, and most Java classes that use a real clock, ran once while their JVMs were stopped at random. For the page that was one every few seconds, for 0.3 to 2 s.
+[The changed fault tests](changed-fault-tests.md) have the mends.
+
+| test | cause |
+|---|---|
+| `absences.test.ts`, two cases | An honest authority that is late rightly goes into escrow. |
+| `relay.test.ts`, the case on the twin | The same, or a late sealer. Also, one member in 32 compares heads, and that request could take the receipt's place in the log. |
+| `StandingServiceTest`, by the odds one run in five | The roll's order is random, so a member who had voted could hold the index that the case revokes. |
+| `GreedyLiarsDrillTest`, on two cores | The first receipt took up to 25 s, and it closed after 12. |
+| `AmendmentDrillTest`, starved | No new code had a receipt before the deadline. Once, the ballot lost every race with an amendment. |
+| `MemberTest` | The tests' `MemoryNetwork` overflowed on a distant alarm. |
+| `FleetTest` | Real: [B2920](bugs/B2920.md). |
+
+Stopping processes has two traps of its own. If the shell that began the run ends while a node is stopped, the kernel hangs up on that node, which looks like a board that never recovers. Use `setsid`.
+And the `SIGCONT` can wake a node that the test itself has just paused, which fits three failures of `relay.test.ts` and one of `PauseTest`.
+
+Two gaps are known. On one core `FaultDrillTest` passes with no ballot cast. By reading, a freeze of over 1 s at `AmendmentDrillTest`'s eighth second could let its first deadline close.
 
 ## Ports
 
