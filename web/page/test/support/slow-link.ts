@@ -1,6 +1,6 @@
 // Visits over a slow link, in which a busy machine cannot change what she sends.
 import assert from "node:assert/strict";
-import type { Browser, CDPSession, Page } from "playwright-core";
+import type { Response as Answer, Browser, CDPSession, Page } from "playwright-core";
 import { readAnswer } from "../../src/client/held-answer.ts";
 import { MAX_REPLY_BYTES, type Reply, replyOf } from "../../src/client/network.ts";
 import { at } from "../../src/protocol/bytes.ts";
@@ -70,16 +70,23 @@ export async function deviceOnSlowLink(browser: Browser, hear: Hear, onSent: (it
       await devtools.send("Fetch.continueRequest", { requestId }).catch(() => {});
     }),
   );
+  const tell = async (response: Answer, bytes: Uint8Array) => {
+    const head = { status: response.status(), headers: response.headers() };
+    const body = new Response(Uint8Array.from(bytes), head);
+    const reply = replyOf(await readAnswer(body, MAX_REPLY_BYTES, () => {}));
+    hear(new URL(response.url()).pathname, reply);
+  };
+  // Chromium may log a hello as aborted though she has read it all. The board's word is in its head.
+  page.on("response", (response) =>
+    whileOpen(page, async () => {
+      if (response.url().match(/\/hello\/\d+\/look-up$/)) await tell(response, new Uint8Array());
+    }),
+  );
   page.on("requestfinished", (request) =>
     whileOpen(page, async () => {
+      if (!request.url().match(/\/open(\/look-up)?$/)) return;
       const response = (await request.response()) ?? assert.fail(request.url());
-      if (!request.url().match(/\/(open|look-up)$/)) return;
-      const head = { status: response.status(), headers: response.headers() };
-      const body = new Response(Uint8Array.from(await response.body()), head);
-      hear(
-        new URL(request.url()).pathname,
-        replyOf(await readAnswer(body, MAX_REPLY_BYTES, () => {})),
-      );
+      await tell(response, await response.body());
     }),
   );
   return page;
