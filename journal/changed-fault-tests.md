@@ -231,7 +231,7 @@ These verdicts are model-reviewed. The reviewing model made none of the changes,
 
 ## After release 0.7.0
 
-The model that made these changes wrote these rows.
+The model that made these changes wrote this first table. Another gave [the verdicts](#the-verdicts-on-those-changes).
 
 | test | change | why it is as strict |
 |---|---|---|
@@ -239,3 +239,21 @@ The model that made these changes wrote these rows.
 | `GreedyLiarsDrillTest` | The order to close, due at 12 s, also waits for 60 receipts | The lies, the members and the limit of 132 s are the same, and the close still falls amid voters. It needs 60 ballots where it needed one, which could have been cast before the first lie. **Looser:** no ballot need be cast within 12 s, which nothing promises. On two cores the first receipt took up to 25 s, and compilers had 47% of the CPU in the first 12. |
 | `AmendmentDrillTest` | The later deadline, due at 26 s, also waits for the last voter | The faults, the members and the assertions are the same. Everyone must now be served, where a member who was stuck was let off as "closed" at 26 s. **Looser:** no new code need have its receipt within 26 s. The authorities sign a distant deadline, and the nodes' clocks are put forward to 3 s before it. |
 | `AmendmentDrillTest`, a refused amendment | For one member in 17 the registrar waits until she has her answer | The others race as before. In one starved run of eleven the ballot lost every race, and the test needs a refusal. |
+
+### The verdicts on those changes
+
+These are model-reviewed, by a model that made none of the changes. It ran both drills and both of the page's files once on six busy cores, and all passed. It read the rest.
+
+| test | change | verdict |
+|---|---|---|
+| `GreedyLiarsDrillTest` | Above | Stands. The old one asked for speed that nothing promises, and one ballot from before the lies could pass it. **Could now pass:** liars that hold every ballot up for less than two minutes, or stop all only during the two lies that end by 9 s. The old one caught neither for sure. Only the scenario `greedy-liars` needs receipts under each lie, and it is not in the suite. |
+| `AmendmentDrillTest` | Above, both rows | Stands. It is stricter on a stuck member, and an early close still fails it. **Could now pass:** a slow return after the outage, if somebody is answered in every minute. Nobody is under way at its close any more, as on a quick machine before. Both sides must still win some race, but the late registrar alone can give the refusal. |
+| `StandingServiceTest` | Above | Stands, and is stricter. The old one failed by a draw. |
+| `MemoryNetwork` | A delay of over 292 years no longer throws | Stands. No fault or assertion changed. |
+| `HistoryTest` | Two waits became one delay | Stands. It follows the new rule of [B2960](bugs/B2960.md), and still asks for exact figures. |
+| `relay.test.ts`, the two cases on one connection (`418d2750`) | The page is handed its clock, and the twin's alarms never ring. A visit with a note or the board's word missing is replaced, up to eight in all | Stands. The old ones failed if an honest node was late. The requests and their sizes must be the same as before. A page planted to give a commit up after 400 ms fails the case on the twin. **Could now pass:** a Java client that gives a server up too soon, which `HedgingTest` and the visit traces catch. The twin did not hang in eight visits with nodes paused for 3 to 20 s. |
+| `absences.test.ts`, three cases, and `relay.test.ts` with three paused (`145c05eb`) | Counts in the first of eight visits in which real nodes gave every note, within her round trip. The first case clears the notes' own reports of silence | Stands. The faults and counts are the same, and every visit needs its receipt. **Could now pass:** a sealer that leaves out a timely note in some visits. `LingerRuleTest` and the authority's `RelayTest` hold that rule. |
+| The scenarios, `StatusExit` (`a995702d`) | Each expects the code that the manual promises | Stands, and is stricter. The old ones took 3 or a crash for a refusal. No fault, limit or seed changed. |
+
+The reviewer made one change itself, which no other model has checked. Chromium logged 7 of 52 hellos as aborted though the page had read them, so `slow-link.ts` never saw their answers.
+A late board would then have failed the case on the twin. It now reads the board's word from the answer's head. No assertion changed.
