@@ -1,6 +1,5 @@
 // Visits over a slow link, in which a busy machine cannot change what she sends.
-import assert from "node:assert/strict";
-import type { Response as Answer, Browser, CDPSession, Page } from "playwright-core";
+import type { Browser, CDPSession, Page } from "playwright-core";
 import { readAnswer } from "../../src/client/held-answer.ts";
 import { MAX_REPLY_BYTES, type Reply, replyOf } from "../../src/client/network.ts";
 import { at } from "../../src/protocol/bytes.ts";
@@ -20,6 +19,18 @@ const SLOW_LINK = {
 const ONE_TRIP_LATER = `{
   const later = performance.now() + ${ROUND_TRIP};
   performance.now = () => later;
+}`;
+
+/** Chromium's own log may call a request aborted, and drop its body, though she has read it all. */
+const COPY_ANSWERS = `{
+  const send = fetch;
+  globalThis.fetch = async (...request) => {
+    const response = await send(...request);
+    const { url, status, headers } = response;
+    const pass = (body) => copyAnswer(url, { status, headers: [...headers] }, [...new Uint8Array(body)]);
+    if (url.startsWith("https:")) response.clone().arrayBuffer().then(pass, () => {});
+    return response;
+  };
 }`;
 
 /** Is told of each answer that she gets. */
@@ -70,25 +81,14 @@ export async function deviceOnSlowLink(browser: Browser, hear: Hear, onSent: (it
       await devtools.send("Fetch.continueRequest", { requestId }).catch(() => {});
     }),
   );
-  const tell = async (response: Answer, bytes: Uint8Array) => {
-    const head = { status: response.status(), headers: response.headers() };
-    const body = new Response(Uint8Array.from(bytes), head);
-    const reply = replyOf(await readAnswer(body, MAX_REPLY_BYTES, () => {}));
-    hear(new URL(response.url()).pathname, reply);
-  };
-  // Chromium may log a hello as aborted though she has read it all. The board's word is in its head.
-  page.on("response", (response) =>
-    whileOpen(page, async () => {
-      if (response.url().match(/\/hello\/\d+\/look-up$/)) await tell(response, new Uint8Array());
-    }),
+  await page.exposeFunction(
+    "copyAnswer",
+    async (url: string, head: ResponseInit, body: number[]) => {
+      const copy = new Response(Uint8Array.from(body), head);
+      hear(new URL(url).pathname, replyOf(await readAnswer(copy, MAX_REPLY_BYTES, () => {})));
+    },
   );
-  page.on("requestfinished", (request) =>
-    whileOpen(page, async () => {
-      if (!request.url().match(/\/open(\/look-up)?$/)) return;
-      const response = (await request.response()) ?? assert.fail(request.url());
-      await tell(response, await response.body());
-    }),
-  );
+  await page.addInitScript(COPY_ANSWERS);
   return page;
 }
 
