@@ -911,6 +911,32 @@ These are all the runs, by the changes' author, on eight cores of a busy Intel X
 | `outages-1` | `31f8cabe` | **Failed** in 171 s. The shell that had started it ended while five nodes were paused, and just those five then ended by SIGHUP. Linux sends that to a process group that is orphaned while a member is stopped |
 | `outages-1`, under `setsid` | `31f8cabe` | Passed in 558 s, with 10,755 receipts |
 
+## The promises, checked again after 0.7.0
+
+A model that wrote none of the product used the checker of [0.7.0](#the-promises-of-070), with its checks and limits unchanged, on `145c05eb`. Each run was made once, alone on twelve cores of a shared Intel Xeon, with the scalar arithmetic.
+Members came at 3 to 5 a second for each vote, while the registrar changed the roll.
+
+| run | faults | ballots | requests | verdict |
+|---|---|---|---|---|
+| 7 authorities and 7 replicas, in 19 processes | Thirteen rounds: kills, stops, pauses, power cuts, cut and flapping links, and full, old and lost disks. Two nodes were paused over the deadline. A power cut of all during the count | 1,002 | 21,384 | Every check held |
+| A restore, with 7 authorities and 7 replicas | Five replicas lost their disks. One replica and one authority were silent, and one of each ran for 1 s in 6. Those four were named in `--without` | 637 | 14,087 | Every check held |
+| Three votes on 7 hosts | Fourteen rounds, of two hosts at a time or of all. One vote was extended with a signer down. One slept, woke during a cut, and was closed early | 2,607 | 50,742 | Exact tallies. **Two checks failed** |
+
+In all three, every receipted ballot was counted and no other, and every head was of one history. The checker found all 17 errors that were planted in the first run's record.
+
+**The restore heeds a slow node that it may go without.** Only the slow replica and the silent one had the last 15 receipted ballots. A mirror from before those was refused in 31 s, on the slow replica's word.
+With nobody named, the restore refused in 27 s, for the silent authority. From a new mirror, seven commands took 79 to 87 s and printed one root. The silent replica later woke on its old folder, and joined the restored board.
+
+**The two failed checks:**
+
+1. An authority answered `/health` with 200 while its host had been cut off for 8 s. It had just woken ([B3010](bugs/B3010.md)).
+2. Of 6,502 timed requests, 25 look-ups took over the limit of 4.5 s, and at most 5.6 s. All were sent in the first 1.5 s of the load, when the twelve cores were full. None was late afterwards, under any fault.
+
+That opening was played twice more, for 14 s with no faults, to find the cause. The slowest look-ups took 5.6 s and 4.2 s. In the second, a client in Python also waited up to 3.9 s, so the cold Java client is not the whole cause.
+No full run on hosts has yet held the limit from its first second. To tell slow hosts from short cores, the clients need cores of their own.
+
+**Not checked:** liars, wrong clocks, crowds, the peak rate, secrecy, the page and the desk.
+
 ## Not covered
 
 By the first seven passes:
