@@ -255,5 +255,5 @@ These are model-reviewed, by a model that made none of the changes. It ran both 
 | `absences.test.ts`, three cases, and `relay.test.ts` with three paused (`145c05eb`) | Counts in the first of eight visits in which real nodes gave every note, within her round trip. The first case clears the notes' own reports of silence | Stands. The faults and counts are the same, and every visit needs its receipt. **Could now pass:** a sealer that leaves out a timely note in some visits. `LingerRuleTest` and the authority's `RelayTest` hold that rule. |
 | The scenarios, `StatusExit` (`a995702d`) | Each expects the code that the manual promises | Stands, and is stricter. The old ones took 3 or a crash for a refusal. No fault, limit or seed changed. |
 
-The reviewer made one change itself, which no other model has checked. Chromium logged 7 of 52 hellos as aborted though the page had read them, so `slow-link.ts` never saw their answers.
-A late board would then have failed the case on the twin. It now reads the board's word from the answer's head. No assertion changed.
+The reviewer found that Chromium logged 7 of 52 hellos as aborted though the page had read them, so `slow-link.ts` never saw their answers. A late board would then have failed the case on the twin.
+The same could happen to an open, so the page now copies every answer to the test. It heard 70 of 70, and no assertion changed.

@@ -118,6 +118,8 @@ Busy cores had shown nothing, and stopping processes did. So 37 of the page's fi
 | `MemberTest` | The tests' `MemoryNetwork` overflowed on a distant alarm. |
 | `FleetTest` | Real: [B2920](bugs/B2920.md). |
 
+With that comparison of heads forced for every member, all 30 of the page's files that cast a ballot passed.
+
 Stopping processes has two traps of its own. If the shell that began the run ends while a node is stopped, the kernel hangs up on that node, which looks like a board that never recovers. Use `setsid`.
 And the `SIGCONT` can wake a node that the test itself has just paused, which fits three failures of `relay.test.ts` and one of `PauseTest`.
 

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.quorate.boardclient.health.LineStatus;
@@ -78,21 +79,26 @@ record StatusLines(List<Node> authorities) {
 
   /** Whether most of the other authorities that answered find this one silent. */
   boolean mostFindSilent(int authority) {
-    return mostSay(authority, true);
+    return mostSay(authority, lines -> lines.allMatch(line -> line.silent().contains(authority)));
   }
 
   /** Whether most of the other authorities that answered hear this one. */
   boolean mostHear(int authority) {
-    return mostSay(authority, false);
+    return mostSay(
+        authority,
+        lines ->
+            lines.anyMatch(
+                line ->
+                    !line.silent().contains(authority) && !line.unreached().contains(authority)));
   }
 
-  private boolean mostSay(int authority, boolean silent) {
+  private boolean mostSay(int authority, Predicate<Stream<LineStatus>> says) {
     List<Boolean> reports =
         authorities.stream()
             .filter(a -> a.number() != authority && lines(a).findAny().isPresent())
-            .map(a -> lines(a).allMatch(line -> line.silent().contains(authority)))
+            .map(a -> says.test(lines(a)))
             .toList();
-    return 2 * reports.stream().filter(report -> report == silent).count() > reports.size();
+    return 2 * reports.stream().filter(report -> report).count() > reports.size();
   }
 
   /** Whether so many find it silent that members pass it over, as they do by the lights. */

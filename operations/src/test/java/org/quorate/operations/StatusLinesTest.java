@@ -218,6 +218,12 @@ class StatusLinesTest {
       assertEquals(List.of(State.UP, State.BUSY, State.DOWN), states(status));
       assertEquals("UNKNOWN", status.replicas().getFirst().parts().getFirst().state().name());
       assertTrue(table(status).contains("it may be overloaded or down"), table(status));
+
+      // B3020. Once too few answer a server, it finds nobody silent.
+      LineStatus alone = new LineStatus(0, 0, 0, "", false, List.of(), List.of(2, 3));
+      assertEquals(
+          List.of(State.CUT_OFF, State.UNKNOWN, State.UNKNOWN),
+          states(ask(Duration.ofMinutes(10), alone, EMPTY, EMPTY)));
     }
   }
 
