@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,6 +57,17 @@ class QuickStartTest {
         [ ! -e fail ]
         """);
     Files.createFile(dir.resolve("dumps"));
+  }
+
+  /** A node's launcher leaves a copy of itself to make the archive, which writes in the folder. */
+  @AfterEach
+  void awaitLaunchers() throws Exception {
+    Eventually.holds(
+        "the end of every launcher in " + release,
+        () ->
+            ProcessHandle.allProcesses()
+                .flatMap(process -> process.info().commandLine().stream())
+                .noneMatch(line -> line.contains(release.toString())));
   }
 
   private Process start(String... args) throws IOException {
