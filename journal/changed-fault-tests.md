@@ -257,3 +257,5 @@ These are model-reviewed, by a model that made none of the changes. It ran both 
 
 The reviewer found that Chromium logged 7 of 52 hellos as aborted though the page had read them, so `slow-link.ts` never saw their answers. A late board would then have failed the case on the twin.
 The same could happen to an open, so the page now copies every answer to the test. It heard 70 of 70, and no assertion changed.
+
+`RestoreTest`'s case on one survivor now waits until that worker shows the entry, as it already waited for the hashes ([B3030](bugs/B3030.md)). Its faults and assertions are the same.

@@ -60,6 +60,7 @@ The whole suite then took these times, each in a fresh clone. This was another v
 | e004742e | 32 | both `drill independent` and `scripts/check-installs` | 13.6 min | 300 min | `relay.test.ts` failed: see below |
 | ef2328ff | 32 | a busy loop on each of eight of them | 14.7 min | 312 min | Passed |
 | ef2328ff | 32 | nothing | 10.8 min | 274 min | `QuickStartTest` failed: see below |
+| f13dba93 | 32 | a build and other tests, at its end | | | `RestoreTest` failed: see below |
 
 On four cores the jobs run one at a time. There the 55 longest of f7617cdc's 135 jobs passed in 96 minutes, and we then stopped the run. A whole run on four cores has not been made.
 
@@ -89,6 +90,7 @@ The cores are nearly always full, so each queue has a priority.
 | `DeskPagesTest`, once | It did not expect the code that the desk now [sends again by itself](bugs/B2050.md). |
 | `relay.test.ts`, once: a member who typed her code used two connections | It assumed that her sealer is never late: see below. |
 | `QuickStartTest`, once: its folder could not be deleted | A node's launcher makes the class archive in the background, and wrote there during the deletion. Each case now waits for those processes. |
+| `RestoreTest`, once: a 503 for a saved entry | The worker had not yet read its batches: [B3030](bugs/B3030.md). |
 
 ## Looking for the next failure
 

@@ -736,3 +736,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2961](B2961.md) | A server's longest wait counts the same seconds at home and in its line | fixed |
 | [B3010](B3010.md) | An authority that reaches no board says that it is ready for its first 3 s | open |
 | [B3020](B3020.md) | Status says that the others hear an authority which answers none of them | fixed |
+| [B3030](B3030.md) | A worker that has just started can refuse entries that it holds | fixed |

@@ -335,8 +335,10 @@ final class WorkerStore implements Closeable {
   }
 
   private BundleAssembly find(EntryFinder finder, long from, long to) {
+    // Read first, since the indexing may end while this looks.
+    boolean wasIndexed = indexed.isDone();
     BundleAssembly found = finder.nearby(from, to);
-    if (!found.isComplete() && !indexed.isDone()) {
+    if (!found.isComplete() && !wasIndexed) {
       // Just after a start they are likelier in an earlier run's batches than anywhere else.
       indexed.copy().completeOnTimeout(null, UPKEEP.toMillis(), TimeUnit.MILLISECONDS).join();
       found = finder.nearby(from, to);

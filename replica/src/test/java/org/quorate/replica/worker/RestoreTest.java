@@ -98,6 +98,8 @@ class RestoreTest {
       assertEquals(503, board.send(1, 1, Request.get("/checkpoint")).join().status());
       assertThrows(IllegalArgumentException.class, () -> restore(board, 2, 1, old));
 
+      // It shows hashes first, and says 503 for entries until it has read its batches.
+      assertEquals(200, board.ask(1, 1, Request.get("/" + SavedRecord.ENTRIES + "4/5")).status());
       try (PublicRecord replicas =
               PublicRecord.replicas(board.manifest.definition(), board.client);
           PublicRecord record = SavedRecord.of(replicas)) {
