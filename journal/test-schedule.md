@@ -60,7 +60,7 @@ The whole suite then took these times, each in a fresh clone. This was another v
 | e004742e | 32 | both `drill independent` and `scripts/check-installs` | 13.6 min | 300 min | `relay.test.ts` failed: see below |
 | ef2328ff | 32 | a busy loop on each of eight of them | 14.7 min | 312 min | Passed |
 | ef2328ff | 32 | nothing | 10.8 min | 274 min | `QuickStartTest` failed: see below |
-| f13dba93 | 32 | a build and other tests, at its end | | | `RestoreTest` failed: see below |
+| f13dba93 | 32 | a build and other tests, at its end | 10.8 min | 261 min | `RestoreTest` failed: see below |
 
 On four cores the jobs run one at a time. There the 55 longest of f7617cdc's 135 jobs passed in 96 minutes, and we then stopped the run. A whole run on four cores has not been made.
 
